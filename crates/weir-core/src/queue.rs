@@ -179,6 +179,8 @@ pub enum QueueQuery {
     /// Answered at once. Refused with [`Refusal::NotFound`](crate::Refusal::NotFound) if this task of the step is
     /// known to have been no attempt.
     WasAttempt(Arc<str>, Attempt),
+    /// Answered at once with [`Outcome::Workers`](crate::Outcome::Workers).
+    Workers(Arc<str>),
 }
 
 /// What a worker is to do.

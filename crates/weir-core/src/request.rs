@@ -304,6 +304,8 @@ pub enum ShardOp {
     /// Fails the growing files of a [fenced](RootOp::Fence) task, and refuses its changes from now on. It is answered
     /// with [`Refusal::Busy`] while the task's node has something here that only that node can give up.
     Fence(Box<crate::Fence>),
+    /// For `weir work --parts`.
+    Split(crate::SplitId, crate::SplitOp),
 }
 
 /// What a lock covers.
@@ -717,6 +719,8 @@ pub enum Query {
     /// Answered with [`Outcome::Spared`]: the next few files that have been [spared](crate::LeftoverOp::Spare),
     /// `by` this attempt or by any, in order.
     Spared { shard: ShardId, by: Option<crate::Attempt>, after: Option<GenId> },
+    /// For `weir work --parts`.
+    Split(crate::SplitId, crate::SplitQuery),
 }
 
 /// How a request ended.
@@ -799,6 +803,9 @@ pub enum Outcome {
     Names(Vec<Name>),
     /// Each with the path that it had, and the attempt that removed it.
     Spared(Vec<(GenId, Name, crate::Attempt)>),
+    Splitting(crate::Splitting),
+    /// Each with its node and its slots.
+    Workers(Vec<(crate::NodeId, u32)>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -971,13 +978,23 @@ impl Request {
             Self::Query(Query::Sync(topic)) => topic.group(),
 
             Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
-            Self::Query(Query::Paths { dir, .. } | Query::Turn(dir, _)) => {
-                GroupId::Shard(dir.shard())
-            }
+            Self::Query(
+                Query::Paths { dir, .. }
+                | Query::Turn(dir, _)
+                | Query::Split(crate::SplitId { dir, .. }, _),
+            ) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
                 GroupId::Shard(generation.shard())
             }
         }
+    }
+
+    /// Whether a leader keeps it waiting until it has news.
+    pub(crate) fn is_poll(&self) -> bool {
+        matches!(
+            self,
+            Self::Query(Query::Queue(_) | Query::Split(_, crate::SplitQuery::AwaitMembers(_)))
+        )
     }
 
     /// Whether it can end an incarnation.

@@ -17,6 +17,7 @@ mod links;
 mod log;
 mod node;
 mod overflow;
+mod pace;
 mod random;
 mod rank;
 mod relief;

@@ -14,6 +14,7 @@ mod lint;
 mod matches;
 mod missing;
 mod only_reading;
+mod parts;
 mod path;
 mod pattern;
 mod pipeline;

@@ -173,7 +173,7 @@ impl DirRule {
 
 impl Pattern {
     /// Which of `rules` are the first to match some path that this does. `None` if that is too hard to tell.
-    fn takers(&self, rules: &[&Pattern]) -> Option<Vec<usize>> {
+    pub(crate) fn takers(&self, rules: &[&Pattern]) -> Option<Vec<usize>> {
         let anything = Pattern::new("**").ok()?;
         match self.example(&[rules, &[&anything]].concat()) {
             Example::Taken(takers) => {

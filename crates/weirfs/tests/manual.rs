@@ -78,6 +78,11 @@ fn the_recipe_for_ranks_works() {
 }
 
 #[test]
+fn the_recipe_for_parts_works() {
+    follow(&read("docs/parts.md"));
+}
+
+#[test]
 fn the_recipe_for_dask_works() {
     follow_recipe("Dask");
 }

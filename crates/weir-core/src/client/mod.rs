@@ -226,9 +226,10 @@ impl Client {
 
     pub fn complain_if_due(&mut self, roster: &crate::Roster, out: &mut Outbox) {
         for (&group, requests) in &self.pending {
-            // A leader keeps a question about a queue until it has news.
-            let is_poll = |it: &&Pending| matches!(it.request, Request::Query(Query::Queue(_)));
-            let since = requests.values().filter(|it| !is_poll(it)).find_map(|it| it.first_sent_at);
+            let since = requests
+                .values()
+                .filter(|it| !it.request.is_poll())
+                .find_map(|it| it.first_sent_at);
             if let (Some(since), Some(leader)) = (since, self.routes.known(group)) {
                 self.complaints.advance((group, leader), since, roster, out);
             }

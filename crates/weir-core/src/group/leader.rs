@@ -307,10 +307,8 @@ impl Leader {
         if let (State::Shard(shard), Role::Shard(duties)) = (&machine.state, &self.role) {
             self.listeners.push(shard, duties, &self.publisher.members, around.out);
         }
-        if let State::Root(root) = &machine.state {
-            for (node, id, answer) in self.polls.take_due(root, machine.clock, around.out) {
-                self.reply(node, Reply { id, answer, version: 0, names: Vec::new() }, around.out);
-            }
+        for (node, id, answer) in self.polls.take_due(&machine.state, machine.clock, around.out) {
+            self.reply(node, Reply { id, answer, version: 0, names: Vec::new() }, around.out);
         }
         self.propose(replica) | self.confirm_reads(replica)
     }
@@ -401,7 +399,8 @@ impl Leader {
                 }
 
                 (Read::Query(node, ref ask), ..)
-                    if let Request::Query(Query::Queue(query)) = &ask.request =>
+                    if let Request::Query(query) = &ask.request
+                        && ask.request.is_poll() =>
                 {
                     self.polls.add(node, ask.id, query.clone(), around.out)
                 }
@@ -470,6 +469,9 @@ impl Leader {
             }
             (Request::Query(Query::Spared { by, after, .. }), State::Shard(shard), _) => {
                 Ok(Outcome::Spared(shard.spared(*by, *after)))
+            }
+            (Request::Query(Query::Split(id, query)), State::Shard(shard), _) => {
+                shard.answer_split(id, *query)
             }
             (Request::Query(Query::Leftovers(_, query)), State::Shard(shard), _) => {
                 Ok(Outcome::Leftovers(shard.leftovers(query).into()))

@@ -142,6 +142,9 @@ impl Shard {
         self.content_bytes -= dir.content_bytes();
         dir.entries.forget_condensed(!dir.info.fired || rule.is_none());
         self.content_bytes += dir.content_bytes();
+        if dir.entries.is_empty() {
+            self.splits.remove(id);
+        }
         self.publish_whole(id, output.changes.len(), output);
         self.touched.push(id);
     }

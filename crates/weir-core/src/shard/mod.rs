@@ -33,6 +33,7 @@ mod rewrites;
 mod short;
 mod size;
 mod spared;
+mod splits;
 mod thinned;
 mod trails;
 mod transfers;
@@ -133,6 +134,8 @@ pub(crate) struct Shard {
     overflow_paths: overflow::Paths,
     #[serde(default, deserialize_with = "crate::added")]
     fences: fences::Fences,
+    #[serde(default, deserialize_with = "crate::added")]
+    splits: splits::Splits,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -207,6 +210,7 @@ impl Shard {
             lost_versions: Vec::new(),
             overflow_paths: Default::default(),
             fences: Default::default(),
+            splits: Default::default(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -349,6 +353,7 @@ impl Shard {
             ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
             ShardOp::For(..) => return Err(Refusal::Invalid("it names two tasks".into())),
             ShardOp::Fence(fence) => self.fence(&fence, output)?,
+            ShardOp::Split(id, op) => return self.apply_split(id, op),
             ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
             ShardOp::HasFlaws(id, flaws) => self.edit(id, output, |it| it.shape.flaws = flaws),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,

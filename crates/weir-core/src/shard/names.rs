@@ -49,6 +49,7 @@ impl Shard {
         }
         if let Some(dropped) = self.dirs.remove(&dir) {
             self.content_bytes -= dropped.content_bytes();
+            self.splits.remove(dir);
             self.index.unfired.remove(&dir);
             self.index.uncopied.remove(&dir);
             self.moves.placed_at.remove(&dir);
@@ -85,6 +86,9 @@ impl Shard {
         // Its step's success is not to be had again.
         let stays_fired = old.fired && rule.is_some_and(|rule| rule.commit == DirCommit::Exit);
         let stays_fired = stays_fired || old.short.is_some();
+        if !stays_fired {
+            self.splits.reopen(id);
+        }
         let vacancies = self.dirs.get_mut(&id).map(|dir| std::mem::take(&mut dir.vacancies));
         let misses =
             stays_fired || rule.is_some() && self.following.is(Since::FailuresOutlastFiles);

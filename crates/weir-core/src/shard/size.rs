@@ -24,13 +24,17 @@ impl Shard {
             + derived_bytes
             + self.arrivals.heap_bytes()
             + self.receipts.heap_bytes()
+            + self.splits.heap_bytes()
             + self.takers.heap_bytes()
             + self.errands.heap_bytes()
             + self.saving.heap_bytes()
     }
 
     pub fn snapshot_bytes(&self) -> usize {
-        self.dirs.len() * STORED_DIR_BYTES + self.content_bytes + self.receipts.heap_bytes()
+        self.dirs.len() * STORED_DIR_BYTES
+            + self.content_bytes
+            + self.receipts.heap_bytes()
+            + self.splits.heap_bytes()
     }
 
     /// Whether `op` would add a name, or copies to one that has none. A `mkdir` that has begun may

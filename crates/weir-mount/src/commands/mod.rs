@@ -13,4 +13,5 @@ mod restored;
 mod retry;
 pub mod run;
 pub mod running;
+mod share;
 mod stopping;

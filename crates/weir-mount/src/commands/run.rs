@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::OptionFuture;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{Launch, Name, Refusal, Started};
 use weir_fs::Identity;
-use weir_node::scout::{Fresh, Look, look_at_id, look_at_match};
+use weir_node::scout::{Fresh, Look, look_at_id, look_at_match, look_at_share};
 use weir_tasks::{Breed, Duty, Life, Upshot};
 
 use crate::calls::caller::handed_marks;
 use crate::commands::ending::End;
 use crate::commands::parts::{Parts, TaskEnd};
 use crate::commands::redirected::{count_input, printed_in_mount};
-use crate::commands::{fence, retry};
+use crate::commands::{fence, retry, share};
 use crate::fs::Fs;
 use crate::tasks::run::Run;
 use crate::tasks::task::{TaskReport, TaskState};
@@ -83,6 +82,9 @@ impl Task {
         let Parts { fs, state, run, printed, .. } = &*self.parts;
         match duty {
             Duty::OutlastEarlier => fs.node.await_earlier(&self.started).await.map(|()| None),
+            Duty::KeepInputs if let Err(refusal) = share::obtain(&self.parts).await => {
+                Ok(Some((Upshot::Failed, refusal)))
+            }
             Duty::KeepInputs => Ok(self.keep_inputs().await?.map(|freed| {
                 let refusal = Refusal::Invalid(format!("its input {freed} has been freed"));
                 // The repeat has changed nothing, so the success whose place it took stands.
@@ -117,8 +119,11 @@ impl Task {
                 state.spared().inspect(|spared| spared.note_inputs_kept());
             }
             let fresh = Fresh::new(node, self.started.has_side_inputs);
-            let look = OptionFuture::from(run.id.as_ref().map(|id| look_at_id(&fresh, step, id)));
-            let look = look.await.unwrap_or_default();
+            let look = match (run.share.get(), &run.id) {
+                (Some(share), _) => look_at_share(&fresh, step, share).await,
+                (None, Some(id)) => look_at_id(&fresh, step, id).await,
+                (None, None) => Look::default(),
+            };
             look.version.inspect(|&version| _ = run.version_at_id.set(version));
             return Ok(look.freed.map(|(_, path)| path));
         };
@@ -137,7 +142,10 @@ impl Task {
         let Parts { fs, state, run, .. } = &*self.parts;
         let (fresh, round) =
             (Fresh::new(&fs.node, self.started.has_side_inputs), state.views.round());
-        let look = look_at_match(&fresh, &run.step, path).await;
+        let look = match run.share.get() {
+            Some(share) => look_at_share(&fresh, &run.step, share).await,
+            None => look_at_match(&fresh, &run.step, path).await,
+        };
         fresh.into_synced().for_each(|dir| state.views.note_synced(dir, round));
         look
     }
@@ -158,6 +166,15 @@ impl Task {
             }
             drop(held);
         });
+    }
+
+    /// The paths of its members, if it is a part.
+    pub fn members(&self) -> Vec<Name> {
+        let share = self.parts.run.share.get();
+        share
+            .into_iter()
+            .flat_map(|it| it.names.iter().map(|name| it.part.dir.join(name)))
+            .collect()
     }
 
     /// Tells it from the mount's other tasks.

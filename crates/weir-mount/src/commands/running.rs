@@ -43,6 +43,8 @@ pub struct Attempting {
     /// Its match.
     pub path: Name,
     pub held_by: HeldBy,
+    /// The size of its members, if it is a part.
+    pub share_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,9 +71,13 @@ impl Mount {
                     _ => HeldBy::Others,
                 });
             let in_ring = waits.1.contains(&task.key).then_some(HeldBy::ItsMatch);
-            let held_by = calls.chain(in_ring).chain(is_full.then_some(HeldBy::Others)).max();
+            let run = task.run.as_ref()?;
+            let share_bytes = run.share.get().map(|it| it.bytes);
+            let awaits_share = share_bytes.is_none() && run.part().is_some();
+            let others = (is_full || awaits_share).then_some(HeldBy::Others);
+            let held_by = calls.chain(in_ring).chain(others).max();
             let (task, path) = (work.task, work.path.clone());
-            Some(Attempting { task, path, held_by: held_by.unwrap_or(HeldBy::Nobody) })
+            Some(Attempting { task, path, held_by: held_by.unwrap_or(HeldBy::Nobody), share_bytes })
         };
         tasks.iter().filter_map(describe).collect()
     }

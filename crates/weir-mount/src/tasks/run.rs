@@ -41,6 +41,8 @@ pub(crate) struct Run {
     pub earlier: Option<Box<Earlier>>,
     /// Set if it is an attempt of `weir work`.
     pub work: Option<Box<Work>>,
+    /// Set before its command starts, if its id names a part.
+    pub share: OnceLock<weir_node::scout::Share>,
     /// Set if it is no attempt, and its id is the path of something that workers may take for a match.
     pub version_at_id: OnceLock<Version>,
     /// Noted only in those two cases.
@@ -67,6 +69,10 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    pub fn part(&self) -> Option<weir_core::Part> {
+        weir_core::Part::parse(self.id.as_ref()?)
+    }
+
     pub fn note_opened(&self, node: &Node, place: impl FnOnce() -> Place, generation: GenId) {
         if self.work.is_none() && self.version_at_id.get().is_none() {
             return;
@@ -76,6 +82,7 @@ impl Run {
             pipeline.file_rule(&place.path).filter(|it| it.keep != Keep::UntilDeleted)
             && rule.writer.as_deref() != Some(&self.step)
             && self.id.as_ref() != Some(&place.path)
+            && !self.share.get().is_some_and(|it| it.has(&place.path))
         {
             self.side_inputs.note(rule.path.as_str(), place.path.clone(), generation);
             let work = self.work.as_ref().filter(|it| it.matches(&place.path));
@@ -111,6 +118,7 @@ impl Run {
             command: launch.command.clone(),
             earlier: launch.id.is_some().then(|| Earlier::of(started).into()),
             work,
+            share: OnceLock::new(),
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),
             last_commits: OnceLock::new(),

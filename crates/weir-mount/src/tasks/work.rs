@@ -24,7 +24,7 @@ type Decision = Option<Result<(), Arc<str>>>;
 pub(crate) struct Work {
     pub task: TaskId,
     pub step: Arc<str>,
-    /// Its match.
+    /// Its match, or the directory of which that is a part.
     pub path: Name,
     /// Whether somebody has started it with `weir run --task`.
     pub is_by_hand: bool,
@@ -50,6 +50,7 @@ impl Work {
     pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
         let (look, opened_below, other_matches) = Default::default();
+        let path = weir_core::Part::parse(&path).map_or(path, |part| part.dir);
         Self {
             task,
             step,
@@ -70,7 +71,8 @@ impl Work {
 
     /// Whether its step would take something at `path` for a match.
     pub fn matches(&self, path: &Name) -> bool {
-        let pattern = self.pattern.get_or_init(|| Pattern::new(&self.each).ok());
+        let pattern =
+            self.pattern.get_or_init(|| weir_core::Each::new(&self.each).ok().map(|it| it.pattern));
         pattern.as_ref().is_some_and(|pattern| pattern.matches(path))
     }
 

@@ -132,6 +132,15 @@ impl Gatherer {
 
     /// The task says that it will read `range` of the files that match, or that are in directories that do.
     pub fn will_read(&self, pattern: Pattern, range: Range<u64>) {
+        self.declare(DirId::ROOT, Wanted::Matching(pattern.into(), Name::default()), range);
+    }
+
+    /// The task has been given these members of `dir`.
+    pub fn is_given(&self, dir: DirId, names: &[Name]) {
+        self.declare(dir, Wanted::Learnt(Arc::new(names.iter().cloned().collect())), Self::WHOLE);
+    }
+
+    fn declare(&self, dir: DirId, wanted: Wanted, range: Range<u64>) {
         let mut state = self.0.state.lock();
         let is_first = !std::mem::replace(&mut state.has_declared, true);
         state.guesses.give_up();
@@ -142,8 +151,7 @@ impl Gatherer {
             declared.retain(|task| task.strong_count() > 0);
             declared.push(Arc::downgrade(&self.0));
         }
-        let wanted = Wanted::Matching(pattern.into(), Name::default());
-        self.spawn(&self.0.stopped, Watch::new(self, DirId::ROOT, wanted, range).run());
+        self.spawn(&self.0.stopped, Watch::new(self, dir, wanted, range).run());
     }
 
     /// The task has opened the file at `path`, in `dir`. Call it once that handle exists.

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use weir_core::{
-    Awaited, Commit, Entry, Freed, GenStanding, Kind, Name, Outcome, Query, QueueQuery, Request,
-    Version,
+    Awaited, Commit, DirView, Entry, Freed, GenStanding, Kind, Name, Outcome, Query, QueueQuery,
+    Request, Version,
 };
 use weir_rules::{FileRule, Keep};
 
 use super::fresh::Fresh;
 use super::matches::matched_generation;
+use super::share::Share;
 use super::successors::{ANY_INPUT, has_successor, may_free_for};
 use crate::awaiting::past_links;
 
@@ -67,6 +68,27 @@ pub async fn look_at_match(fresh: &Fresh<'_>, step: &str, path: &Name) -> Look {
     }
     let kind = |at: &Name| if look.is_file && at == path { Freed::Match } else { Freed::Input };
     Look { freed: freed.map(|at| (kind(&at), at)), ..look }
+}
+
+/// A part's inputs are only its members, so it does not matter what has become of the others.
+pub async fn look_at_share(fresh: &Fresh<'_>, step: &str, share: &Share) -> Look {
+    let mut look = Look { version: Some(share.version), ..Look::default() };
+    let read = |view: &DirView| Vec::from_iter(share.names.iter().map(|it| view.get(it)));
+    let (entries, mut all) = (fresh.node.look(share.dir, read).await, Vec::new());
+    for (name, entry) in share.names.iter().zip(entries) {
+        let path = share.part.dir.join(name);
+        match entry {
+            Some(entry) => all.extend(reached_from(fresh, path, entry).await),
+            // It was there just now, unless its name has been forgotten.
+            None => return Look { freed: Some((Freed::Input, path)), ..look },
+        }
+    }
+    let is_member = |at: &Name| *at.split().0 == *share.part.dir;
+    let mut freed = first_freed(fresh, step, all, is_member, &mut look.is_read).await;
+    if freed.is_none() {
+        freed = lacking_input(fresh, step, &share.part.id(), &mut look).await;
+    }
+    Look { freed: freed.map(|at| (Freed::Input, at)), ..look }
 }
 
 /// What an earlier success had beside the match, and the next attempt would lack.

@@ -25,6 +25,11 @@ impl<'n> Fresh<'n> {
         self.synced.into_inner().into_iter()
     }
 
+    pub(super) async fn bring_up_to_date(&self, dir: DirId) {
+        self.node.sync(Topic::Dir(dir)).await;
+        self.synced.lock().insert(dir);
+    }
+
     /// It follows no links.
     pub(super) async fn find(&self, path: &Name) -> Option<Entry> {
         let mut may_mend = true;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
-    Attempt, Author, Commit, Condition, DirId, DirView, Entry, File, GenStanding, Generation, Kind,
-    Name, NodeId, Query, QueueOp, QueueQuery, Refusal, Report, Request, Sighting, State, Topic,
-    Version,
+    Attempt, Author, Commit, Condition, DirId, DirInfo, DirView, Each, Entry, File, GenStanding,
+    Generation, Kind, Name, NodeId, Part, Query, QueueOp, QueueQuery, Refusal, Report, Request,
+    Sighting, State, Topic, Version,
 };
 use weir_rules::{DirRule, Pattern};
 
+use super::parts::{Sighted, Splitter};
 use crate::Node;
 
 const SIGHTINGS_PER_ENTRY: usize = 512;
@@ -23,6 +24,8 @@ struct Scout {
     node: Node,
     step: Arc<str>,
     each: Pattern,
+    /// Under `--parts`, where only directories match.
+    splitter: Option<Splitter>,
     /// Those that match, or can have a match below them.
     folders: BTreeMap<Name, Folder>,
     /// What has been reported and is still there.
@@ -40,11 +43,12 @@ struct Folder {
     /// Its version and its time, unless it is the top of the mount.
     entry: Option<(Version, i64)>,
     is_synced: bool,
+    parts: Option<Sighted>,
     _watch: AbortOnDropHandle<()>,
 }
 
 /// Reports what `each` matches, until `round` is over or this node is retired.
-pub async fn report_matches(node: Node, step: Arc<str>, each: Pattern, round: u64) {
+pub async fn report_matches(node: Node, step: Arc<str>, each: Each, round: u64) {
     let (mut scout, mut touches) = Scout::new(node, step, each);
     let mut surveyed = Some(Report::Surveyed);
     while scout.report(round, surveyed.take()).await.is_ok() {
@@ -53,17 +57,20 @@ pub async fn report_matches(node: Node, step: Arc<str>, each: Pattern, round: u6
 }
 
 /// Reports what it matches now, to a queue that has no scout.
-pub(super) async fn report_once(node: Node, step: Arc<str>, each: Pattern, round: u64) {
+pub(super) async fn report_once(node: Node, step: Arc<str>, each: Each, round: u64) {
     let (mut scout, _touches) = Scout::new(node, step, each);
     // It is refused if a scout has come meanwhile.
     drop(scout.report(round, None).await);
 }
 
 impl Scout {
-    fn new(node: Node, step: Arc<str>, each: Pattern) -> (Self, mpsc::Receiver<Touched>) {
+    fn new(node: Node, step: Arc<str>, each: Each) -> (Self, mpsc::Receiver<Touched>) {
         let (touched, touches) = mpsc::channel(256);
         let (folders, seen, to_visit, makers, news) = Default::default();
-        let mut scout = Self { node, step, each, folders, seen, touched, to_visit, makers, news };
+        let splitter = each.parts.map(|count| Splitter::new(node.clone(), step.clone(), count));
+        let each = each.pattern;
+        let mut scout =
+            Self { node, step, each, splitter, folders, seen, touched, to_visit, makers, news };
         scout.follow(Name::default(), DirId::ROOT, None);
         (scout, touches)
     }
@@ -89,7 +96,8 @@ impl Scout {
         let watch =
             async move { while touched.send((at.clone(), changes.next().await)).await.is_ok() {} };
         let _watch = AbortOnDropHandle::new(self.node.runtime().spawn(watch));
-        self.folders.insert(path.clone(), Folder { id, entry, is_synced: false, _watch });
+        self.folders
+            .insert(path.clone(), Folder { id, entry, is_synced: false, parts: None, _watch });
         self.to_visit.push((path, None));
     }
 
@@ -99,20 +107,24 @@ impl Scout {
         if !std::mem::replace(&mut folder.is_synced, true) {
             self.node.sync(Topic::Dir(id)).await;
         }
-        let view = self.node.look(id, DirView::snapshot).await;
+        let info = self.node.look(id, |view| view.info().clone()).await;
         if let Some((version, made_ns)) = entry
             && self.each.matches(&path)
-            && !self.is_own(view.info().maker).await
+            && !self.is_own(info.maker).await
         {
             let pipeline = self.node.pipeline();
             let waits = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(&self.step));
             let condition =
-                if waits && !view.info().fired { Condition::Unfired } else { Condition::Ready };
-            self.sight(&path, version, condition, Vec::new(), made_ns);
+                if waits && !info.fired { Condition::Unfired } else { Condition::Ready };
+            match self.splitter {
+                Some(_) => self.sight_parts(&path, &info, made_ns).await,
+                None => self.sight(&path, version, condition, Vec::new(), made_ns),
+            }
         }
         if !self.each.can_match_below(&path) {
             return;
         }
+        let view = self.node.look(id, DirView::snapshot).await;
         let names = names.unwrap_or_else(|| {
             let known = below(&self.seen, &path).into_iter().chain(below(&self.folders, &path));
             let known =
@@ -122,6 +134,33 @@ impl Scout {
         });
         for name in names {
             self.note(path.join(&name), view.get(&name)).await;
+        }
+    }
+
+    async fn sight_parts(&mut self, dir: &Name, info: &DirInfo, made_ns: i64) {
+        let Some((splitter, folder)) = self.splitter.as_mut().zip(self.folders.get_mut(dir)) else {
+            return;
+        };
+        let count = splitter.count;
+        let ids = (0..count).map(|number| Part { dir: dir.clone(), number, count }.id());
+        // All its members have been freed long ago, and the shard has dropped the split with their names.
+        if info.forgotten.is_some()
+            && self.node.look(folder.id, |view| view.entries().next().is_none()).await
+        {
+            return ids.for_each(|id| self.end(&id, Condition::Freed));
+        }
+        let is_whole = info.fired && !info.is_broken();
+        let has_news =
+            |it: &Sighted| if it.condition == Condition::Ready { !info.fired } else { is_whole };
+        if !folder.parts.as_ref().is_none_or(has_news) {
+            return;
+        }
+        folder.parts = splitter.sight(folder.id, folder.parts.take()).await;
+        let Some(Sighted { condition, versions, nodes }) = folder.parts.clone() else { return };
+        for (number, (id, version)) in ids.zip(versions).enumerate() {
+            let near = nodes.get(number).copied().into_iter().collect();
+            // Parts are handed out in the order of their numbers.
+            self.sight(&id, version, condition, near, made_ns.saturating_add(number as i64));
         }
     }
 
@@ -149,6 +188,7 @@ impl Scout {
                 self.end(&path, Condition::Gone);
                 self.follow(path, *dir, Some((Version::of(&entry), made_ns)));
             }
+            _ if self.splitter.is_some() => {}
             Kind::Symlink(link) if is_match && !self.is_own(link.maker).await => {
                 self.sight(&path, Version::of(&entry), Condition::Ready, Vec::new(), made_ns)
             }
@@ -209,7 +249,8 @@ impl Scout {
     fn is_named_after_a_match(&self, task: Attempt) -> bool {
         let mut known = self.folders.keys().chain(self.seen.keys()).chain(self.news.keys());
         known.any(|path| {
-            weir_core::task_key(&self.step, path) == task.key && self.each.matches(path)
+            weir_core::task_key(&self.step, path) == task.key
+                && (self.each.matches(path) || Part::parse(path).is_some())
         })
     }
 

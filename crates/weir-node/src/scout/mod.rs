@@ -3,6 +3,8 @@
 mod freed;
 mod fresh;
 mod matches;
+mod parts;
+mod share;
 mod successors;
 
 use std::sync::Arc;
@@ -17,9 +19,10 @@ use weir_core::{
 use weir_fs::inputs::restored::others_retry;
 use weir_rules::Pattern;
 
-pub use self::freed::{Look, look_at_id, look_at_match};
+pub use self::freed::{Look, look_at_id, look_at_match, look_at_share};
 pub use self::fresh::Fresh;
 pub use self::matches::report_matches;
+pub use self::share::{NoShare, Share, await_share};
 use self::successors::has_successor;
 use crate::Node;
 use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};
@@ -59,9 +62,11 @@ pub async fn report_inputs(
 
 /// Tells a queue of what has been mended since its last worker left. Its step is then open again.
 pub async fn report_mended(node: &Node, Unattended { step, each, scouting }: Unattended) {
-    let Ok(each) = Pattern::new(&each) else { return };
+    let Ok(each) = weir_core::Each::new(&each) else { return };
     for (path, known) in scouting.inputs {
-        if input_state(node, (&step, &each), (&path, known), &[], true).await == InputState::Sound {
+        if input_state(node, (&step, &each.pattern), (&path, known), &[], true).await
+            == InputState::Sound
+        {
             let report = Report::Input(path, InputState::Sound);
             drop(node.tell_queue(&step, QueueOp::Report(scouting.round, report)).await);
         }

@@ -239,6 +239,8 @@ fn run_task(
 ) -> Result<(u8, Option<Signals>)> {
     let Place { args, cluster, node, server, will_read, environment, has_lent } = place;
     let input_position = setting::position_in_callers_list();
+    server.may_wait_long =
+        launch.id.as_ref().is_some_and(|it| weir_core::Part::parse(it).is_some());
     let begun: Result<Begun, String> = server.ask(&Begin {
         step: args.step.clone(),
         launch,
@@ -266,6 +268,7 @@ fn run_task(
     if !std::mem::replace(has_lent, true) {
         sight::lend(&node.data_dir).with_context(|| format!("cannot reach node {}", node.name))?;
     }
+    let words = crate::task::members::fill(words, &node.mount, &begun.members);
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]);
     for (name, value) in environment.get_envs() {
@@ -388,6 +391,8 @@ struct Server<'n> {
     line: Vec<u8>,
     has_said_stop: bool,
     asks_if_fed: bool,
+    /// A part starts only once its directory has fired.
+    may_wait_long: bool,
 }
 
 impl AsFd for Server<'_> {
@@ -432,6 +437,7 @@ impl<'n> Server<'n> {
             line: Vec::new(),
             has_said_stop: false,
             asks_if_fed: false,
+            may_wait_long: false,
         }
     }
 
@@ -491,7 +497,8 @@ impl<'n> Server<'n> {
     }
 
     fn answer<T: DeserializeOwned>(&mut self, limit: Option<Duration>) -> Result<T> {
-        self.socket.get_ref().set_read_timeout(limit.or(Some(STILL_WAITING)))?;
+        let patience = Some(STILL_WAITING).filter(|_| !std::mem::take(&mut self.may_wait_long));
+        self.socket.get_ref().set_read_timeout(limit.or(patience))?;
         while self
             .socket
             .read_until(b'\n', &mut self.line)

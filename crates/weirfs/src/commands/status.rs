@@ -353,7 +353,7 @@ fn to_json(survey: &Survey) -> Value {
         json!({
             "name": name, "state": step_state(&report), "tasks": overview.tasks_wanted(name),
             "running": report.running, "succeeded": report.succeeded, "failed": report.failed,
-            "unnamed_repeats": report.unnamed_repeats,
+            "unnamed_repeats": report.unnamed_repeats, "workers": report.workers,
         })
     };
     let wait = |(node, wait): (&str, &Wait)| {

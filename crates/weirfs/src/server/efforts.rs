@@ -64,7 +64,9 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
 
 impl Meter {
     async fn sample(&mut self, node: &Node, attempt: &Attempting, span: Duration) {
-        if self.size.is_none() {
+        if let Some(bytes) = attempt.share_bytes {
+            self.size = Some(Size { bytes, among: None, times_the_usual: 1.0 });
+        } else if self.size.is_none() && attempt.held_by != HeldBy::Others {
             self.size = size_if_whole(node, &attempt.path).await;
         }
         let is_on_its_own = match attempt.held_by {

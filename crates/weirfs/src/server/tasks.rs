@@ -112,6 +112,7 @@ async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::R
             attempt,
             rings: weir_preload::ring::LEND,
             asks_if_fed,
+            members: task.members(),
         };
         send(socket, &Ok::<_, String>(begun)).await?;
         let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);

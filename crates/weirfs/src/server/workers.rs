@@ -11,10 +11,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
-    Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Scouting, Topic, Verdict, WorkerId,
+    Each, Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Scouting, Topic, Verdict, WorkerId,
 };
 use weir_node::scout::{report_inputs, report_matches, report_mended};
-use weir_rules::Pattern;
 
 use super::Server;
 use crate::task::to_line;
@@ -34,7 +33,7 @@ struct Session<'s> {
     server: &'s Server,
     id: WorkerId,
     step: Arc<str>,
-    each: Pattern,
+    each: Each,
     slots: u32,
     to_worker: &'s mpsc::UnboundedSender<ToWorker>,
     pong: Notify,
@@ -64,7 +63,7 @@ pub(super) async fn attend(
     let serve = async move {
         let mut heard = BufReader::new(reader).lines();
         let ended = async {
-            let each = Pattern::new(&enlist.each).map_err(|error| error.to_string())?;
+            let each = Each::new(&enlist.each).map_err(|error| error.to_string())?;
             admitted?;
             loop {
                 let id = WorkerId(server.node.new_task().await);
@@ -120,7 +119,9 @@ impl Session<'_> {
 
     fn sources(&self) -> Result<Vec<Arc<str>>, String> {
         let pipeline = self.server.node.pipeline();
-        Ok(pipeline.sources(&self.step, &self.each)?.into_iter().map(Arc::from).collect())
+        let Each { pattern, parts } = &self.each;
+        parts.map_or(Ok(()), |count| pipeline.check_parts(&self.step, pattern, count.into()))?;
+        Ok(pipeline.sources(&self.step, pattern)?.into_iter().map(Arc::from).collect())
     }
 
     async fn work(&self) -> Result<Verdict, String> {
@@ -184,7 +185,7 @@ impl Session<'_> {
     }
 
     async fn join(&self) -> Result<Vec<Arc<str>>, String> {
-        let (worker, each, slots) = (self.id, self.each.as_str().into(), self.slots);
+        let (worker, each, slots) = (self.id, self.each.to_string().into(), self.slots);
         let sources = self.sources()?;
         if sources.is_empty() {
             self.send(ToWorker::Endless);
@@ -203,7 +204,7 @@ impl Session<'_> {
             scout.matches = Some((round, AbortOnDropHandle::new(tokio::spawn(matches))));
         }
         let inputs =
-            report_inputs(node.clone(), step.clone(), self.each.clone(), sources, scouting);
+            report_inputs(node.clone(), step.clone(), self.each.pattern.clone(), sources, scouting);
         scout.inputs = Some(AbortOnDropHandle::new(tokio::spawn(inputs)));
         scout
     }

@@ -5,6 +5,7 @@ mod feeding;
 pub mod helpers;
 pub mod last_words;
 pub mod launch;
+pub mod members;
 pub mod nesting;
 pub mod opening;
 mod output;
@@ -64,6 +65,9 @@ pub struct Begun {
     /// Whether it wants to be sent [`Fed`].
     #[serde(default)]
     pub asks_if_fed: bool,
+    /// Their paths, if the task is a part.
+    #[serde(default)]
+    pub members: Vec<weir_core::Name>,
 }
 
 #[derive(Deserialize)]

@@ -8,6 +8,7 @@ mod matches;
 mod moving;
 mod night;
 mod outputs;
+mod parts;
 mod slots;
 mod stuck;
 mod waits;

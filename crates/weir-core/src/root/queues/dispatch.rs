@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::claims::{Key, Slot};
 use super::load::{Load, Loads, Slow};
 use super::queue::{Match, Queue};
-use crate::{Slowness, TaskId, WorkerId};
+use crate::{Condition, Slowness, TaskId, WorkerId};
 
 impl Queue {
     /// Follows a worker's coming or going, or the reading of a snapshot.
@@ -110,7 +110,9 @@ fn choose(
     let rank = |(worker, load): &(&WorkerId, &Load)| {
         let is_far = !found.seen.near.contains(&node(worker));
         let busy = (u64::from(load.held + load.parked) << 16) / u64::from(load.slots.max(1));
-        (load.held >= load.slots, slow.contains_key(&node(worker)), is_far, busy)
+        // It will be free again by the time that a directory fires, so a part goes where it is meant to.
+        let is_meant = !is_far && found.seen.condition == Condition::Unfired;
+        (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, busy)
     };
     fit.min_by_key(rank).map(|(&worker, _)| worker)
 }

@@ -565,7 +565,9 @@ impl Root {
                 })
             }),
             QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
-            QueueQuery::SideInputs(..) | QueueQuery::WasAttempt(..) => true,
+            QueueQuery::SideInputs(..) | QueueQuery::WasAttempt(..) | QueueQuery::Workers(_) => {
+                true
+            }
             QueueQuery::Repeated(task) => {
                 !matches!(self.steps.check_not_replaced(*task), Err(Refusal::Busy { .. }))
             }
@@ -588,6 +590,10 @@ impl Root {
                         queue.remembered.side_inputs.get(&version)
                     });
                 Ok(Outcome::Names(inputs.map(|it| it.beside(path)).unwrap_or_default()))
+            }
+            QueueQuery::Workers(step) => {
+                let all = self.queues.0.get(step).into_iter().flat_map(|queue| &queue.workers);
+                Ok(Outcome::Workers(all.map(|(id, it)| (id.0.node.node(), it.slots)).collect()))
             }
             QueueQuery::WasAttempt(step, task) => {
                 let known = &self.queues.0.get(step).ok_or(Refusal::NotFound)?.remembered;

@@ -224,7 +224,7 @@ impl Queue {
     }
 
     pub fn matches(&self, path: &Name) -> bool {
-        weir_rules::Pattern::new(&self.each).is_ok_and(|it| it.matches(path))
+        crate::Each::new(&self.each).is_ok_and(|it| it.matches(path))
     }
 
     /// The version that last had a success at a path, even before a reset.

@@ -31,7 +31,7 @@ impl Queue {
 
     /// Follows a survey, which says nothing of the paths that it did not look for.
     pub fn forget_unseen(&mut self) {
-        let (each, all) = (weir_rules::Pattern::new(&self.each), &mut self.remembered.side_inputs);
+        let (each, all) = (crate::Each::new(&self.each), &mut self.remembered.side_inputs);
         let mut unseen = Vec::from_iter(all.extract_if(.., |_, it| it.round != self.round));
         unseen.sort_by_key(|(_, it)| std::cmp::Reverse(it.round));
         let (gone, unmatched): (Vec<_>, Vec<_>) = unseen

@@ -5,25 +5,41 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use weir_rules::Pattern;
+use weir_core::{Each, Part};
+
+use crate::task::members;
 
 pub struct Command {
-    each: Pattern,
+    each: Each,
     words: Vec<Vec<Piece>>,
 }
 
+#[derive(PartialEq)]
 enum Piece {
     Text(Vec<u8>),
     Match,
     Mount,
     /// Counted from 1.
     Wildcard(usize),
+    /// Only under `--parts`, like the next.
+    Part,
+    Files,
 }
 
 impl Command {
     /// Other braces stand for themselves, and so does a placeholder in one more pair.
-    pub fn new(each: &Pattern, words: &[OsString]) -> Result<Self> {
-        let words = Vec::from_iter(words.iter().map(|word| pieces(word.as_bytes())));
+    pub fn new(all: &Each, words: &[OsString]) -> Result<Self> {
+        let (each, has_parts) = (&all.pattern, all.parts.is_some());
+        let words = Vec::from_iter(words.iter().map(|word| pieces(word.as_bytes(), has_parts)));
+        let with_files = Vec::from_iter(words.iter().filter(|word| word.contains(&Piece::Files)));
+        ensure!(
+            !has_parts || !with_files.is_empty(),
+            "the command needs the argument {{files}}, or no part would know its members"
+        );
+        ensure!(
+            with_files.iter().all(|word| word.len() == 1) && !words[0].contains(&Piece::Files),
+            "{{files}} must be an argument by itself, since it becomes one for each member; write {{{{files}}}} for the text"
+        );
         for piece in words.iter().flatten() {
             if let Piece::Wildcard(number) = piece {
                 ensure!(
@@ -33,27 +49,35 @@ impl Command {
                 );
             }
         }
-        Ok(Self { each: each.clone(), words })
+        Ok(Self { each: all.clone(), words })
     }
 
     /// What is filled in is never looked at again, whatever it contains.
     pub fn fill(&self, mount: &Path, path: &[u8]) -> Vec<OsString> {
-        let (mount, wildcards) = (mount.as_os_str().as_bytes(), self.each.captures(path));
+        let part = Part::parse(path);
+        let (path, number) =
+            part.as_ref().map_or((path, String::new()), |it| (&it.dir, it.number.to_string()));
+        let (mount, wildcards) = (mount.as_os_str().as_bytes(), self.each.pattern.captures(path));
         let full = [mount, path].join(&b'/');
         let word = |pieces: &Vec<Piece>| {
             let parts = pieces.iter().flat_map(|piece| match piece {
                 Piece::Text(text) => &text[..],
                 Piece::Match => &full[..],
                 Piece::Mount => mount,
+                Piece::Part => number.as_bytes(),
+                Piece::Files => members::WORD.as_bytes(),
                 Piece::Wildcard(number) => wildcards.get(number - 1).copied().unwrap_or_default(),
             });
-            OsString::from_vec(parts.copied().collect())
+            let word = OsString::from_vec(parts.copied().collect());
+            if part.is_some() && *pieces != [Piece::Files] { members::escape(word) } else { word }
         };
         self.words.iter().map(word).collect()
     }
 }
 
-fn pieces(mut word: &[u8]) -> Vec<Piece> {
+fn pieces(mut word: &[u8], has_parts: bool) -> Vec<Piece> {
+    let is_known = |it: &(Piece, usize)| has_parts || !matches!(it.0, Piece::Part | Piece::Files);
+    let placeholder = |text| placeholder(text).filter(is_known);
     let mut pieces = Vec::new();
     while let Some((&first, rest)) = word.split_first() {
         let escaped =
@@ -75,6 +99,8 @@ fn placeholder(text: &[u8]) -> Option<(Piece, usize)> {
     let piece = match inside {
         b"" => Piece::Match,
         b"mount" => Piece::Mount,
+        b"part" => Piece::Part,
+        b"files" => Piece::Files,
         _ if inside.iter().all(u8::is_ascii_digit) => {
             Piece::Wildcard(str::from_utf8(inside).ok()?.parse().ok()?)
         }
@@ -88,7 +114,7 @@ mod tests {
     use super::*;
 
     fn fill(word: &str, path: &[u8]) -> Result<Vec<u8>> {
-        let command = Command::new(&Pattern::new("raw/*/*.vis")?, &[word.into()])?;
+        let command = Command::new(&Each::new("raw/*/*.vis")?, &[word.into()])?;
         Ok(command.fill("/m".as_ref(), path).remove(0).into_vec())
     }
 
@@ -100,6 +126,26 @@ mod tests {
         assert_eq!(
             fill("{ a; } {x} {{3}} {{}} {{1} {", b"raw/7/a.vis").unwrap(),
             b"{ a; } {x} {3} {} {7 {"
+        );
+    }
+
+    #[test]
+    fn a_part_gets_its_members_only_where_its_command_says_so() {
+        let command = |words: &str| {
+            let words = Vec::from_iter(words.split(' ').map(OsString::from));
+            Command::new(&Each::new("*//4-parts")?, &words)
+        };
+        let line = command("image {files} {1} {{files}} {}/{part} {{part}}").unwrap();
+        let line = line.fill("/m".as_ref(), b"{files}//part-3-of-4");
+        let line = members::fill(&line, "/m".as_ref(), &["d/a".into(), "d/{files}".into()]);
+        let words = ["/m/d/a", "/m/d/{files}", "{files}", "{files}", "/m/{files}/3", "{part}"];
+        assert_eq!(line[1..], words);
+        for words in ["image {}", "image -i={files}", "{files} a"] {
+            assert!(command(words).is_err(), "{words}");
+        }
+        assert_eq!(
+            fill("{files}{part}{{part}}", b"raw/7/a.vis").unwrap(),
+            b"{files}{part}{{part}}"
         );
     }
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::select_all;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::signal::unix::{SignalKind, signal};
-use weir_core::Verdict;
+use weir_core::{Each, Verdict};
 use weir_net::{Cluster, NodeSpec};
 use weir_rules::Pattern;
 
@@ -43,6 +43,10 @@ pub struct Args {
     /// How many tasks this worker runs at once
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=4096))]
     slots: u32,
+    /// Run N tasks for each directory, once it has fired. Each gets a share of its members in place of the
+    /// argument {files}, and its number from 0 in {part}
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(weir_core::MOST_PARTS)))]
+    parts: Option<u16>,
     #[command(flatten)]
     daemons: Daemons,
     /// The node to run on, where this host has several [default: the first that runs]
@@ -66,7 +70,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let cluster = Cluster::load(dir)?;
     run::refuse_launchers(&cluster, &args.command[0])?;
     let each = run::patterns(&cluster, &[args.each])?.remove(0);
-    let command = Command::new(&Pattern::new(&each)?, &args.command)?;
+    let each = Each { pattern: Pattern::new(&each)?, parts: args.parts };
+    let command = Command::new(&each, &args.command)?;
+    let each = each.to_string();
     ensure!(
         !setting::prints_into_mount(&cluster),
         "its tasks would all print into one file in the mount; send that elsewhere"
