@@ -49,6 +49,7 @@ mod replica_id;
 mod request;
 mod root;
 mod roster;
+mod scan;
 mod shard;
 mod short;
 mod slow;
@@ -80,6 +81,7 @@ pub use queue::*;
 pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
+pub use scan::*;
 pub use shard::{
     Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Fence, Finding, FolderReview, Gone,
     LeftoverOp, LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery,

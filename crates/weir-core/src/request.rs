@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Author, Debts, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure,
-    GenId, Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Replacement, SavingOp,
+    Attempt, Author, Debts, DirId, Ending, Entry, Errand, ErrandId, FailedTask, Failure, GenId,
+    Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Replacement, SavingOp,
     SavingQuery, Shape, ShardId, Started, StepState, Sum, Symlink, TaskId, Topic, Transfer,
     Unsaved,
 };
@@ -86,6 +86,13 @@ pub enum ShardOp {
         made_from: Vec<crate::MadeFrom>,
         #[serde(default, deserialize_with = "crate::added")]
         third: Option<Incarnation>,
+        /// Set in a ruled directory, for the [table of scans](crate::Scan).
+        #[serde(
+            default,
+            deserialize_with = "crate::added",
+            skip_serializing_if = "Option::is_none"
+        )]
+        passage: Option<Box<crate::Passage>>,
     },
     /// Fails a generation of the sender's. What `second` and `third` have of it is kept for salvage.
     Fail {
@@ -306,6 +313,8 @@ pub enum ShardOp {
     Fence(Box<crate::Fence>),
     /// For `weir work --parts`.
     Split(crate::SplitId, crate::SplitOp),
+    /// For the [table of scans](crate::Scan).
+    Readers(DirId, Box<crate::Readers>),
 }
 
 /// What a lock covers.
@@ -721,6 +730,8 @@ pub enum Query {
     Spared { shard: ShardId, by: Option<crate::Attempt>, after: Option<GenId> },
     /// For `weir work --parts`.
     Split(crate::SplitId, crate::SplitQuery),
+    /// Answered with [`Outcome::Scans`].
+    Scans(ShardId, crate::ScanQuery),
 }
 
 /// How a request ended.
@@ -806,6 +817,7 @@ pub enum Outcome {
     Splitting(crate::Splitting),
     /// Each with its node and its slots.
     Workers(Vec<(crate::NodeId, u32)>),
+    Scans(Box<crate::ScanPage>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -836,8 +848,6 @@ pub struct ShardStats {
     pub lost_paths: Vec<Name>,
     /// The first few failed files.
     pub failed_paths: Vec<Name>,
-    /// The oldest few ruled directories that have files and have not fired.
-    pub filling: Vec<DirInfo>,
     /// The version of the pipeline file that this shard goes by.
     pub rules_version: u64,
     /// Whether it has retired all that its leader's roster has, and has all its live voters.
@@ -951,6 +961,7 @@ impl Request {
             Self::Shard(shard, _)
             | Self::Query(
                 Query::Stats(shard)
+                | Query::Scans(shard, _)
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)

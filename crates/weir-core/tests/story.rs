@@ -164,6 +164,7 @@ fn a_commit_fires_its_directory_and_outlives_its_home() {
         third: None,
         mtime_ns: None,
         made_from: Vec::new(),
+        passage: None,
     };
     cluster.call(0, Request::Shard(dir.shard(), commit)).unwrap();
     assert_eq!(

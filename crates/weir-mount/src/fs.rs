@@ -57,6 +57,7 @@ pub(crate) struct Fs {
     /// The FUSE inodes whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
     pub events: Arc<Events>,
+    pub scan_news: Arc<crate::tasks::timing::ScanNews>,
     /// Set once the kernel has ended the session.
     pub disconnected: tokio::sync::SetOnce<()>,
 
@@ -88,6 +89,7 @@ impl Fs {
             runtime,
             eager,
             events,
+            scan_news: Arc::default(),
             sharing: Sharing::default(),
             callers: Arc::new(Callers::new(mountpoint)),
             inodes,

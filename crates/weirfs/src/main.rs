@@ -34,8 +34,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
 use commands::{
-    accept, check, doctor, down, init, ls, manual, members, report, retries, rm, run, salvage,
-    status, steer, tasks, top, up, wait, why, work,
+    accept, check, doctor, down, init, ls, manual, members, progress, report, retries, rm, run,
+    salvage, status, steer, tasks, top, up, wait, why, work,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -82,6 +82,8 @@ enum Command {
     Wait(wait::Args),
     /// Watch steps, nodes, directories and stalls as they change
     Top(top::Args),
+    /// Show each ruled directory: its state, its members, how long it took, and why
+    Progress(progress::Args),
     /// Write one HTML page about the night: its timeline, slowest chain, stalls and failures
     Report(report::Args),
     /// Replace the rules of a running cluster
@@ -171,6 +173,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Ls(args) => client(ls::run(dir, args)),
         Command::Why(args) => client(why::run(dir, args)),
         Command::Wait(args) => client(wait::run(dir, args)),
+        Command::Progress(args) => client(progress::run(dir, args)),
         Command::Top(args) => client(top::run(dir, args)),
         Command::Report(args) => client(report::run(dir, args)),
         Command::Apply(args) => client(steer::apply(dir, args)),

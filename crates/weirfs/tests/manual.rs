@@ -68,6 +68,11 @@ fn the_tutorial_works() {
 }
 
 #[test]
+fn the_page_on_watching_works() {
+    follow(&read("docs/watching.md"));
+}
+
+#[test]
 fn the_recipe_for_workers_works() {
     follow_recipe("Chunks");
 }

@@ -293,7 +293,7 @@ impl Leader {
             }
             _ => Vec::new(),
         };
-        self.commands.extend(requests.into_iter().map(Command::Own));
+        self.commands.extend(requests.into_iter().map(|it| Command::own(it, around.out.wall_ns)));
         self.send(output, machine, around.out);
         let is_busy = !self.commands.is_empty() || replica.unapplied() > 0;
         self.publisher.push(machine, is_busy, around.out);
@@ -481,6 +481,9 @@ impl Leader {
             }
             (Request::Query(Query::GivenUp { after }), State::Root(root), _) => {
                 Ok(Outcome::Names(root.given_up_paths(after)))
+            }
+            (Request::Query(Query::Scans(_, query)), State::Shard(shard), _) => {
+                Ok(Outcome::Scans(shard.scans(*query).into()))
             }
             (Request::Query(Query::Trails(_, query)), State::Shard(shard), _) => {
                 Ok(shard.trails(query))

@@ -36,6 +36,19 @@ pub(crate) enum Command {
     AskedWhileFull(NodeId, Box<Ask>),
     /// Gives the group its lineage, if it has none.
     Lineage(u64),
+    /// As `Own`, for one that fires a directory, with the leader's time.
+    Firing(Request, i64),
+}
+
+impl Command {
+    pub fn own(request: Request, wall_ns: i64) -> Self {
+        match request {
+            Request::Shard(_, ShardOp::Upkeep(Upkeep::Fire { .. } | Upkeep::FireShort { .. })) => {
+                Self::Firing(request, wall_ns)
+            }
+            _ => Self::Own(request),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +111,7 @@ impl Machine {
             Command::Asked(_, ask) | Command::AskedWhileFull(_, ask) => {
                 ask.sender.map(Incarnation::ordinal)
             }
-            Command::Own(_) | Command::Lineage(_) => None,
+            Command::Own(_) | Command::Firing(..) | Command::Lineage(_) => None,
         };
         load::<Vec<Command>>(entry).ok()?.into_iter().filter_map(version).max()
     }
@@ -136,7 +149,8 @@ impl Machine {
         self.output.checks_invariants = self.checks_invariants;
         self.has_changed |= !matches!(
             request,
-            Request::Root(RootOp::Membership(_)) | Request::Shard(_, ShardOp::Upkeep(_))
+            Request::Root(RootOp::Membership(_))
+                | Request::Shard(_, ShardOp::Upkeep(_) | ShardOp::Readers(..))
         );
         let retires = request.may_retire();
         let answer = match (&mut self.state, request) {
@@ -248,6 +262,7 @@ impl Replicated for Machine {
                 Command::Lineage(lineage) if self.lineage == 0 => self.lineage = lineage,
                 Command::Lineage(_) => {}
                 Command::Own(request) => drop(self.run(None, request, 0)),
+                Command::Firing(request, at_ns) => drop(self.run(None, request, at_ns)),
                 Command::Asked(node, ask) | Command::AskedWhileFull(node, ask) => {
                     let reply = self.run_once(*ask, is_full);
                     self.output.replies.extend(reply.map(|reply| (node, reply)));
@@ -308,6 +323,7 @@ mod tests {
             third: None,
             mtime_ns: None,
             made_from: Vec::new(),
+            passage: None,
         }
     }
 

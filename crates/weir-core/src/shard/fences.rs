@@ -177,7 +177,15 @@ mod tests {
         fn commit(&mut self, generation: GenId) -> Answer {
             let (second, third) = (Incarnation::new(NodeId(1), 3), None);
             let (sum, mtime_ns, made_from) = (Sum { bytes: 0, crc: 0 }, None, Vec::new());
-            self.ask(ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third })
+            self.ask(ShardOp::Commit {
+                generation,
+                sum,
+                second,
+                mtime_ns,
+                made_from,
+                third,
+                passage: None,
+            })
         }
 
         fn fence(&mut self, task: TaskId) -> Answer {

@@ -196,7 +196,7 @@ mod tests {
             follow(6),
             ShardOp::Create(Create::new(DirId::ROOT, "f".into(), generation, Over::Nothing)),
             ShardOp::Incomplete(generation, Mark::of("short")),
-            ShardOp::Commit { generation, sum, second, third, mtime_ns, made_from },
+            ShardOp::Commit { generation, sum, second, third, mtime_ns, made_from, passage: None },
             ShardOp::MarkRead { generations: vec![generation], step: "r".into() },
         ] {
             assert_eq!(due_after(&mut shard, op), 0);

@@ -30,6 +30,7 @@ mod recovered;
 mod repairs;
 mod replacements;
 mod rewrites;
+mod scans;
 mod short;
 mod size;
 mod spared;
@@ -136,6 +137,8 @@ pub(crate) struct Shard {
     fences: fences::Fences,
     #[serde(default, deserialize_with = "crate::added")]
     splits: splits::Splits,
+    #[serde(default, deserialize_with = "crate::added")]
+    scans: scans::Scans,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -211,6 +214,7 @@ impl Shard {
             overflow_paths: Default::default(),
             fences: Default::default(),
             splits: Default::default(),
+            scans: Default::default(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -380,10 +384,12 @@ impl Shard {
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
-            ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third } => {
+            ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third, passage } => {
                 let holders = Holders::Asked(member?, Seconds { second, third });
                 self.commit(generation, sum, holders, mtime_ns, made_from, output)?;
+                passage.inspect(|it| self.note_passage(generation, second, **it));
             }
+            ShardOp::Readers(dir, news) => self.note_readers(dir, member?, *news),
             ShardOp::Fail { generation, failure, second, third } => {
                 self.fail(member?, generation, failure, [second, third], output)?
             }
@@ -621,6 +627,7 @@ impl Shard {
         let rule = self.rules.pipeline.dir_rule(&dir.info.path);
         dir.info.work.held_for = dir.held_for(rule);
         let info = &mut dir.info;
+        let had_fired = info.fired;
         info.quorum = None;
         info.times.count(info.tally);
         if let Some(rule) = rule {
@@ -635,6 +642,7 @@ impl Shard {
                 wanted,
             });
         }
+        self.scans.follow((id, info), rule, had_fired, output.at_ns);
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;
         output.changes.push((Topic::Dir(id), Change::Info(info.clone())));
@@ -759,9 +767,6 @@ impl Shard {
         let paths = |ids: &std::collections::BTreeSet<GenId>| {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
         };
-        let mut filling = Vec::from_iter(self.dirs.values().map(|dir| &dir.info));
-        filling.retain(|info| !info.fired && info.tally != Tally::default());
-        filling.sort_by_key(|info| info.times.filling_since_ns);
         let mut files = self.index.counts();
         files.unsaved += self.other_debts() as u64;
         let without_result = self.read_without_result();
@@ -776,7 +781,6 @@ impl Shard {
             left_out_paths: paths(&self.index.left_out),
             stowed: self.index.stowed,
             stowed_bytes: self.index.stowed_bytes.shown(),
-            filling: filling.into_iter().take(NAMED_IN_STATS).cloned().collect(),
             rules_version: self.rules.version,
             settled,
             reformed_ns: self.reformed_ns,

@@ -50,6 +50,7 @@ impl Shard {
         if let Some(dropped) = self.dirs.remove(&dir) {
             self.content_bytes -= dropped.content_bytes();
             self.splits.remove(dir);
+            self.scans.leave(dir);
             self.index.unfired.remove(&dir);
             self.index.uncopied.remove(&dir);
             self.moves.placed_at.remove(&dir);
@@ -667,6 +668,7 @@ mod tests {
                 third: None,
                 mtime_ns: None,
                 made_from: Vec::new(),
+                passage: None,
             }
         };
         let link = || ShardOp::Link { original: id(1), twin: id(9) };

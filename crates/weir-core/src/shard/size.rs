@@ -28,6 +28,7 @@ impl Shard {
             + self.takers.heap_bytes()
             + self.errands.heap_bytes()
             + self.saving.heap_bytes()
+            + self.scans.heap_bytes()
     }
 
     pub fn snapshot_bytes(&self) -> usize {
@@ -35,6 +36,7 @@ impl Shard {
             + self.content_bytes
             + self.receipts.heap_bytes()
             + self.splits.heap_bytes()
+            + self.scans.heap_bytes() / 4
     }
 
     /// Whether `op` would add a name, or copies to one that has none. A `mkdir` that has begun may

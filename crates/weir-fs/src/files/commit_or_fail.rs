@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Copies, Failure, Fate, GenId, Generation, MadeFrom, PROGRESS_EVERY, Refusal, Request,
-    Seconds, ShardOp, Sum,
+    Answer, Copies, Failure, Fate, GenId, Generation, MadeFrom, PROGRESS_EVERY, Passage, Refusal,
+    Request, Seconds, ShardOp, Stage, Sum,
 };
 use weir_data_logic::WriteError;
 
@@ -77,7 +77,7 @@ impl<H: Host> Writer<H> {
     /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
     /// catalog knows whether it was committed.
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
-        self.commit_made_from(mtime_ns, &[]).await
+        self.commit_made_from(mtime_ns, &[], None).await
     }
 
     /// The same for one that is to free `inputs`. Unless they are thousands, they share its log entry.
@@ -85,10 +85,11 @@ impl<H: Host> Writer<H> {
         &self,
         mtime_ns: Option<i64>,
         inputs: &[MadeFrom],
+        passage: Option<Box<Passage>>,
     ) -> Result<Sum, Refusal> {
         let (carried, rest) = inputs.split_at(inputs.len().min(INPUTS_IN_AN_ENTRY));
         Box::pin(self.node.log_inputs(self.id(), rest)).await?;
-        self.seal_and_log(mtime_ns, carried, |_| async {}).await
+        self.seal_and_log(mtime_ns, carried, passage, |_| async {}).await
     }
 
     /// The same, with a wait for `leave` between the two. That is asked again if the second is replaced.
@@ -96,18 +97,20 @@ impl<H: Host> Writer<H> {
         &self,
         mtime_ns: Option<i64>,
         inputs: &[MadeFrom],
+        passage: Option<Box<Passage>>,
         leave: impl Fn(weir_core::Sealed) -> F,
     ) -> Result<Sum, Refusal> {
         let (carried, rest) =
             if inputs.len() > SEALED_INPUTS { (&[][..], inputs) } else { (inputs, &[][..]) };
         Box::pin(self.node.log_inputs(self.id(), rest)).await?;
-        self.seal_and_log(mtime_ns, carried, leave).await
+        self.seal_and_log(mtime_ns, carried, passage, leave).await
     }
 
     async fn seal_and_log<F: Future<Output = ()>>(
         &self,
         mtime_ns: Option<i64>,
         inputs: &[MadeFrom],
+        mut passage: Option<Box<Passage>>,
         leave: impl Fn(weir_core::Sealed) -> F,
     ) -> Result<Sum, Refusal> {
         let generation = self.id();
@@ -133,9 +136,12 @@ impl<H: Host> Writer<H> {
                 continue;
             }
             let made_from = inputs.to_vec();
+            passage.iter_mut().for_each(|it| it.reach(Stage::Copy, self.node.wall_ns()));
             leave(weir_core::Sealed { generation, sum, second, mtime_ns, third, made_from }).await;
-            let made_from = inputs.to_vec();
-            let commit = ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third };
+            passage.iter_mut().for_each(|it| it.reach(Stage::Success, self.node.wall_ns()));
+            let (made_from, passage) = (inputs.to_vec(), passage.clone());
+            let commit =
+                ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third, passage };
             match self.log(commit).await {
                 Ok(_) => {
                     let (second_us, log_us) =

@@ -146,7 +146,8 @@ impl Call {
             interrupt: Box::new(move |why| drop(interrupt.send(why))),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);
-        let _leave = Leave(self);
+        let (_leave, _timer) =
+            (Leave(self), self.process().task.timing().map(|it| it.time(awaited)));
         tokio::select! {
             biased;
             value = future => Ok(value),

@@ -348,6 +348,8 @@ impl End {
             let advice = retry::advice(fs, state, &run.step).map(Ok);
             self.found.report.advice = self.task.while_member(advice).await.ok().flatten();
         }
+        let failure = (!self.life.is_well()).then(|| self.ending(self.end).cause);
+        run.timing.ended(failure, state.work().map(|work| &work.path));
         // A provisional success may wait all night.
         (self.found.files, self.found.lent) = Default::default();
         Upshot::Done

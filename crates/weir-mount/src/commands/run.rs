@@ -35,7 +35,7 @@ impl Task {
     ) -> Result<Self, Refusal> {
         let step = Arc::<str>::from(step);
         let (id, started) = fs.node.start_task(&step, &launch).await?;
-        let run = Arc::new(Run::new(&fs.node, id, step.clone(), &launch, &started));
+        let run = Arc::new(Run::new(&fs.node, &fs.scan_news, id, step.clone(), &launch, &started));
         let state = TaskState::new(
             Some(run.clone()),
             weir_node::rank(&fs.node.pipeline(), &step),

@@ -5,9 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, Flaws, MadeFrom, Refusal, Request, ShardOp, Taken, Topic};
-use weir_node::Node;
+use weir_core::{
+    Attempt, Flaws, MadeFrom, Name, Passage, Refusal, Request, ShardOp, Stage, Taken, Topic,
+};
 use weir_node::awaiting::{Place, denied_by};
+use weir_node::{Node, wall_ns};
 use weir_rules::FileCommit;
 use weir_tasks::{Ending, Event};
 
@@ -15,13 +17,15 @@ use crate::error::describe_rule;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
+use crate::tasks::timing::Timing;
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
+        let closed_ns = wall_ns();
         // An attempt's outputs wait for each other, so they cannot take turns.
         if decided.is_ok() && self.attempt().is_some() {
             // Unboxed, it would enlarge each of the thousands of ends that wait for their turns.
-            return Box::pin(self.log_now(&table, decided)).await;
+            return Box::pin(self.log_now(&table, decided, closed_ns)).await;
         }
         let decided = match decided {
             Ok(()) => Box::pin(self.await_first_commits()).await,
@@ -35,13 +39,16 @@ impl GrowingFile {
         let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
         let under_way = turns.map_or(0, |turns| ENDED_AT_ONCE - turns.available_permits());
         let catalog_answers = || table.node.sync(Topic::Roster);
-        pace.run(under_way, || self.log_now(&table, decided), catalog_answers).await;
+        pace.run(under_way, || self.log_now(&table, decided, closed_ns), catalog_answers).await;
     }
 
-    async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {
+    async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending, closed_ns: i64) {
         let logged = match decided {
-            Ok(()) => match self.commit(&table.node).await {
-                Ok(()) => Ok(()),
+            Ok(()) => match self.commit(&table.node, closed_ns).await {
+                Ok(()) => {
+                    self.timing().inspect(|it| it.committed(&self.named.path(), closed_ns));
+                    Ok(())
+                }
                 Err(Refusal::NotFound) if table.node.may_be_forgotten(self.id) => {
                     Err(Self::FORGOTTEN.into())
                 }
@@ -89,7 +96,21 @@ impl GrowingFile {
         }
     }
 
-    async fn commit(&self, node: &Node) -> Result<(), Refusal> {
+    fn timing(&self) -> Option<Arc<Timing>> {
+        self.first_task()?.timing().cloned()
+    }
+
+    /// How it has come so far, if it is in a ruled directory.
+    fn passage(&self, node: &Node, path: &Name, closed_ns: i64) -> Option<Box<Passage>> {
+        let (pipeline, dir) = (node.pipeline(), path.split().0);
+        let pattern = &pipeline.dir_rule(dir)?.path;
+        let own = self.timing().map(|timing| timing.passage(dir, pattern, closed_ns));
+        let mut passage = own.unwrap_or(Passage::new(closed_ns, false));
+        passage.reach(Stage::Cluster, wall_ns());
+        Some(passage.into())
+    }
+
+    async fn commit(&self, node: &Node, closed_ns: i64) -> Result<(), Refusal> {
         let place = self.named.place();
         let is_reader = |step: &str| {
             node.pipeline().file_rule(&place.path).is_some_and(|rule| rule.is_reader(step))
@@ -118,13 +139,14 @@ impl GrowingFile {
             Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
+        let passage = self.passage(node, &place.path, closed_ns);
         let Some(work) = attempt.as_ref().and_then(|task| task.work()) else {
-            return self.writer.commit_made_from(mtime_ns, &inputs).await.map(drop);
+            return self.writer.commit_made_from(mtime_ns, &inputs, passage).await.map(drop);
         };
         tokio::select! {
             biased;
             cause = work.await_failure() => Err(Refusal::Invalid(cause.to_string())),
-            ended = self.writer.commit_after(mtime_ns, &inputs, |sealed| work.await_success(sealed)) => ended.map(drop),
+            ended = self.writer.commit_after(mtime_ns, &inputs, passage, |sealed| work.await_success(sealed)) => ended.map(drop),
         }
     }
 

@@ -125,6 +125,8 @@ pub(crate) enum Content {
 
 /// A generation that another task writes, or has written.
 pub(crate) struct Reader {
+    /// That of the task which opened it.
+    pub timing: Option<Arc<crate::tasks::timing::Timing>>,
     pub reading: weir_node::Reader,
     pub shape: Shape,
     pub pace: Pace,

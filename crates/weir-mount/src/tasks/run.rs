@@ -15,6 +15,7 @@ use weir_rules::{FileRule, Keep};
 use weir_tasks::Ending;
 
 use crate::tasks::side_inputs::SideInputs;
+use crate::tasks::timing::{ScanNews, Timing};
 use crate::tasks::withheld::Withheld;
 use crate::tasks::work::Work;
 
@@ -55,6 +56,7 @@ pub(crate) struct Run {
     /// Set for an attempt, and for a task that has run before and whose inputs may have been freed.
     pub spared: Option<Spared>,
     pub gatherer: Gatherer,
+    pub timing: Arc<Timing>,
     pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
     pub has_programs: AtomicBool,
@@ -93,6 +95,7 @@ impl Run {
 
     pub fn new(
         node: &Node,
+        news: &Arc<ScanNews>,
         task: TaskId,
         step: Arc<str>,
         launch: &Launch,
@@ -112,6 +115,7 @@ impl Run {
         Self {
             task,
             reader: launch.reader(&step, node.roster(|roster| roster.level)),
+            timing: Timing::new((node, news), step.clone(), started),
             step,
             unread_in: OnceLock::new(),
             id: launch.id.clone(),

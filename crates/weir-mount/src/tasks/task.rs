@@ -30,6 +30,7 @@ use crate::tasks::others::OtherAttempts;
 use crate::tasks::remade::Remade;
 use crate::tasks::run::Run;
 use crate::tasks::stale::StaleAnswers;
+use crate::tasks::timing::Timing;
 use crate::tasks::totals::Totals;
 use crate::tasks::views::Views;
 use crate::tasks::work::Work;
@@ -154,6 +155,10 @@ struct Ledger {
 }
 
 impl TaskState {
+    pub fn timing(&self) -> Option<&Arc<Timing>> {
+        self.run.as_ref().map(|run| &run.timing)
+    }
+
     pub fn new(
         run: Option<Arc<Run>>,
         rank: u8,

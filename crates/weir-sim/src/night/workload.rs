@@ -151,6 +151,7 @@ impl Server {
                 third: None,
                 mtime_ns: None,
                 made_from: Vec::new(),
+                passage: None,
             };
             self.alter(id.shard(), op).await.ok();
         }

@@ -177,7 +177,7 @@ impl Server {
         id: GenId,
         made_from: Vec<MadeFrom>,
     ) -> Result<(), Refusal> {
-        let result = self.writer(id)?.commit_made_from(None, &made_from).await;
+        let result = self.writer(id)?.commit_made_from(None, &made_from, None).await;
         self.stop_writing(id);
         result.map(drop)
     }

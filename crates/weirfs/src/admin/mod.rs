@@ -127,6 +127,8 @@ pub enum Ask {
     Relay(NodeId, Box<Ask>),
     /// As [`Ask::Salvage`], once the growing file at `copy` has the original's mark. It needs level 12.
     SalvageInto { path: Name, version: Version, copy: Name },
+    /// Pages of `Some(Vec<ScanRow>)`, and `None` at the end.
+    Scans,
 }
 
 /// How one server is.
@@ -266,6 +268,9 @@ pub struct Overview {
     /// See [`weir_core::Roster::rules_date`].
     #[serde(default)]
     pub rules_date: Option<u64>,
+    /// The summary of each shard that answered.
+    #[serde(default)]
+    pub scans: Vec<weir_core::ScanPage>,
 }
 
 /// What stands at a path.
@@ -439,6 +444,11 @@ impl Overview {
 
     pub fn failed_paths(&self) -> impl Iterator<Item = &Name> {
         self.answered().flat_map(|shard| &shard.failed_paths)
+    }
+
+    pub fn is_live(&self, incarnation: Incarnation) -> bool {
+        let member = self.members.get(&incarnation.node());
+        member.is_some_and(|it| it.is_live() && it.incarnation == incarnation)
     }
 
     pub fn name_of(&self, node: NodeId) -> String {

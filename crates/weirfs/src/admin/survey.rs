@@ -336,6 +336,7 @@ mod tests {
             let overview = Overview {
                 rules_date: None,
                 slow: Default::default(),
+                scans: Vec::new(),
                 members: BTreeMap::new(),
                 replicas: BTreeMap::new(),
                 rules: Default::default(),

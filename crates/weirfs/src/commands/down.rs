@@ -59,6 +59,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     {
         eprintln!("weir: the cluster's folder stays out of date: {error:#}");
     }
+    if survey.overview.as_ref().is_some_and(|it| it.is_complete() && it.has_scans())
+        && let Err(error) = client.save_scans().await
+    {
+        eprintln!("weir: `weir report` will lack the table of scans: {error:#}");
+    }
     let mut account = Account::of(&survey, &[]);
     if !discard {
         let failures = tell(&client, &running, &Ask::Persist).await;

@@ -1,5 +1,6 @@
 //! `weir ls`. It reads the catalog and never a mount, so no rule makes it wait.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -69,6 +70,17 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let ask = Ask::Survivors(page.iter_mut().filter_map(|row| row.failed.take()).collect());
         let sizes: Vec<Option<u64>> = client.query(&ask).await?;
         page.iter_mut().zip(sizes).for_each(|(row, bytes)| row.bytes = bytes);
+    }
+    let may_fire_short =
+        |path: &Name| overview.rules.pipeline.dir_rule(path).is_some_and(|it| it.short.is_some());
+    if rows.iter().any(|row| row.shard.is_some() && may_fire_short(&row.path)) {
+        let (scans, _) = client.scan_rows().await?;
+        let marks = HashMap::<_, _>::from_iter(
+            scans.iter().filter_map(|it| Some((&it.scan.path, it.mark.as_ref()?))),
+        );
+        for row in rows.iter_mut().filter(|row| row.shard.is_some()) {
+            row.incomplete = marks.get(&row.path).map(ToString::to_string);
+        }
     }
     rows.sort_by(|a, b| a.path.cmp(&b.path));
     if args.json {

@@ -129,11 +129,16 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         let survey = Survey::take(&client).await;
         let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
         if seen.map_or(Ok(None), |seen| obstacle(&survey, seen))?.is_none() {
+            if let Some(seen) = seen {
+                // Without it, the report says that it is missing.
+                drop(super::report::keep_record(&client, seen).await);
+            }
             break lock;
         }
     };
     remove(&client, node).await?;
     dismiss(&client, node).await?;
+    crate::record_files::delete_if_kept(&client.cluster, node);
     // A server that was starting may have joined since.
     remove(&client, node).await?;
     let mut cluster = Cluster::load(dir)?;
@@ -380,6 +385,7 @@ mod tests {
             let overview = Overview {
                 rules_date: None,
                 slow: Default::default(),
+                scans: Vec::new(),
                 members,
                 replicas,
                 rules,

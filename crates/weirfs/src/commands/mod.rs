@@ -9,6 +9,7 @@ pub mod init;
 pub mod ls;
 pub mod manual;
 pub mod members;
+pub mod progress;
 pub mod report;
 pub mod retries;
 pub mod rm;

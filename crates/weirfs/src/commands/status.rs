@@ -11,6 +11,8 @@ use crate::text;
 
 /// How many waits are shown as text.
 const WAITS_SHOWN: usize = 10;
+/// How many scans that are late, short, stuck or failed.
+const SCANS_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,6 +40,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
     }
     survey.overview.iter().flat_map(short_steps).for_each(|line| println!("{line}"));
+    if let Some(table) = survey.overview.as_ref().map(Overview::scan_table) {
+        table.headline().inspect(|line| println!("\n{line} (`weir progress` lists them)"));
+        for row in table.troubles(SCANS_SHOWN) {
+            let cause = row.cause.as_deref().unwrap_or_default();
+            println!("  {} ({}): {cause}", row.shown_path(), row.words());
+        }
+    }
     if let Some(scan) = survey.overview.iter().flat_map(Overview::unfired).next() {
         println!("\nOldest unfired directory: {scan}");
     }
@@ -374,6 +383,7 @@ fn to_json(survey: &Survey) -> Value {
         "files": files,
         "overflow": survey.overflow_json(),
         "oldest_unfired": overview.and_then(|it| Some(it.unfired().first()?.to_json())),
+        "scans": overview.map(scans_json),
         "level": overview.map(Overview::level_json),
         "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
@@ -388,6 +398,13 @@ fn to_json(survey: &Survey) -> Value {
         "steps": Value::from_iter(overview.into_iter().flat_map(|overview| overview.all_steps().into_iter().map(move |report| step(overview, report)))),
         "waits": Value::from_iter(waits(survey).into_iter().map(wait)),
     })
+}
+
+fn scans_json(overview: &Overview) -> Value {
+    let table = overview.scan_table();
+    let mut fields = json!(table.totals);
+    fields["troubled"] = json!(table.troubles(SCANS_SHOWN));
+    fields
 }
 
 fn racks_json(overview: &Overview) -> Value {

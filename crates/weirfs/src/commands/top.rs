@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 use weir_core::NodeId;
 
-use crate::admin::scans::Scan;
+use crate::admin::scans::{self, Unfired};
 use crate::admin::{Client, NodeState, Overview, Survey, SurveyedNode};
 use crate::commands::status;
 use crate::{folder, paths, text};
@@ -118,6 +118,12 @@ fn screen(before: &Sample, now: &Sample) -> String {
         &["NODE", "STATE", "MEMORY", "SPILL", "WRITES", "READS", "TASKS", "STALLED", "WAITING"],
         rows,
     );
+    if let Some(table) = survey.overview.as_ref().map(Overview::scan_table) {
+        let fired = table.rows.iter().filter(|row| row.fired_at.is_some());
+        let latest = Vec::from_iter(itertools::Itertools::tail(fired, ROWS));
+        let lines = table.headline().filter(|_| !latest.is_empty());
+        parts.extend(lines.map(|headline| format!("{headline}\n{}", scans::columns(latest))));
+    }
     let waits: Vec<_> =
         status::waits(survey).iter().take(ROWS).map(|(node, wait)| wait.describe(node)).collect();
     parts.extend((!waits.is_empty()).then(|| waits.join("\n")));
@@ -189,7 +195,7 @@ fn step_rows(
     overview.all_steps().into_iter().zip(status::step_rows(overview)).map(row).collect()
 }
 
-fn directory_row(scan: &Scan) -> Vec<String> {
+fn directory_row(scan: &Unfired) -> Vec<String> {
     let (info, wanted) = (scan.info, scan.wanted());
     let tally = info.tally;
     let committed = wanted

@@ -101,6 +101,13 @@ impl Server {
             Ask::Compile(rules) => return compile(&self.mount, rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
+            Ask::Scans => {
+                let mut pages = self.scan_pages();
+                while let Some(page) = futures_util::StreamExt::next(&mut pages).await {
+                    reply.send(&Some(page?)).await?;
+                }
+                return reply.send(&None::<()>).await;
+            }
             Ask::Standstill => return reply.send(&self.standstill()).await,
             Ask::Blocked => return reply.send(&self.mount.blocked().await).await,
             Ask::FailedTasks { after } => {

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use weir_core::Standing;
 
 use super::Server;
-use crate::admin::scans::Scan;
+use crate::admin::scans::{Row, Totals, Unfired};
 use crate::admin::{Overview, Traffic};
 use crate::text;
 
@@ -215,6 +215,44 @@ impl Families {
         });
         self.many(Gauge, "cluster_tasks", "Tasks by step and state", tasks);
         self.of_night(overview);
+        self.of_scans(overview);
+    }
+
+    fn of_scans(&mut self, overview: &Overview) {
+        if overview.scans.len() < overview.shards.len() {
+            return;
+        }
+        let table = overview.scan_table();
+        let Totals { unfired, fired, short, stuck, failed, late_of_recent, recent: _ } =
+            table.totals;
+        for (name, help, value) in [
+            (
+                "cluster_unfired_scans",
+                "Ruled directories that have files and have not fired",
+                unfired,
+            ),
+            ("cluster_fired_scans", "Ruled directories that have fired tonight", fired),
+            ("cluster_short_scans", "Those that lack members, or have incomplete ones", short),
+            ("cluster_stuck_scans", "Unfired ones that nothing will complete", stuck),
+            ("cluster_failed_scans", "Fired ones whose member or reader has failed", failed),
+            (
+                "cluster_recent_late_scans",
+                "How many of the last 32 to fire were late",
+                late_of_recent,
+            ),
+        ] {
+            self.one(Gauge, name, help, value as f64);
+        }
+        let seconds = |(rule, row): (&str, &Row)| {
+            let ends = [("firing", row.seconds_to_firing), ("result", row.seconds_to_result)];
+            ends.map(|(to, it)| Some((vec![label("rule", rule), label("to", to)], it?)))
+        };
+        self.0.push(Family {
+            kind: Gauge,
+            name: "cluster_last_scan_seconds",
+            help: "From the last input of each rule's last finished scan",
+            samples: table.last_done(overview).into_iter().flat_map(seconds).flatten().collect(),
+        });
     }
 
     fn of_night(&mut self, overview: &Overview) {
@@ -225,7 +263,7 @@ impl Families {
             "The age of the oldest directory that has files and has not fired, or 0",
             oldest.as_ref().map_or(0.0, |scan| scan.age.as_secs_f64()),
         );
-        let lacks = oldest.map_or(Scan::LACKS.map(|state| (state, 0)), |scan| scan.lacks());
+        let lacks = oldest.map_or(Unfired::LACKS.map(|state| (state, 0)), |scan| scan.lacks());
         self.many(
             Gauge,
             "cluster_oldest_unfired_lacking_files",

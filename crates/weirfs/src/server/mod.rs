@@ -15,6 +15,7 @@ mod own_folder;
 mod peers;
 pub mod record;
 pub mod saved;
+mod scans;
 mod signals;
 mod tasks;
 mod trees;

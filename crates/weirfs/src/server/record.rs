@@ -218,7 +218,7 @@ impl Record {
 }
 
 impl Line {
-    fn now(event: Event) -> Self {
+    pub fn now(event: Event) -> Self {
         Self { format: FORMAT, at_ns: text::to_ns(SystemTime::now()), event }
     }
 }

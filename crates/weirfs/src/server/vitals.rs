@@ -146,10 +146,18 @@ impl Server {
             let Outcome::Stats(stats) = query(Query::Stats(shard)).await? else { return None };
             Some(*stats)
         };
-        let (steps, root, shards) = tokio::join!(
+        let summary = weir_core::ScanQuery::Summary(self.night_began_ns());
+        let scans = async |shard| {
+            let Outcome::Scans(page) = query(Query::Scans(shard, summary)).await? else {
+                return None;
+            };
+            Some(*page)
+        };
+        let (steps, root, shards, scans) = tokio::join!(
             steps,
             query(Query::RootSettled),
-            join_all(self.node.roster(|roster| roster.shards()).map(stats))
+            join_all(self.node.roster(|roster| roster.shards()).map(stats)),
+            join_all(self.node.roster(|roster| roster.shards()).map(scans))
         );
         self.node.roster(|roster| Overview {
             rules_date: roster.rules_date(),
@@ -161,6 +169,7 @@ impl Server {
             steps,
             is_root_settled: matches!(root, Some(Outcome::Settled(true))),
             shards,
+            scans: scans.into_iter().flatten().collect(),
         })
     }
 }

@@ -12,6 +12,7 @@ mod members;
 mod mounts;
 mod nights;
 mod odd_names;
+mod progress;
 mod recovery;
 mod report;
 mod run;

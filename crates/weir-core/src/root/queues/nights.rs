@@ -234,6 +234,7 @@ impl Night {
                         third,
                         mtime_ns,
                         made_from: Vec::new(),
+                        passage: None,
                     },
                 )
                 .unwrap();

@@ -225,6 +225,8 @@ impl Opening<'_> {
             if let (Some(gatherer), Some(node)) = (call.process().task.gatherer(), self.node) {
                 let place = node.named.place();
                 gatherer.opened((place.dir, &place.path), id);
+                let timing = call.process().task.timing().filter(|_| self.is_listed(rule));
+                timing.inspect(|it| it.opened(place, Some(&node.named.last_entry())));
             }
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
@@ -243,6 +245,7 @@ impl Opening<'_> {
     ) -> Reader {
         let (call, id) = (self.call, reading.id());
         Reader {
+            timing: call.process().task.timing().cloned(),
             reading,
             shape,
             pace,

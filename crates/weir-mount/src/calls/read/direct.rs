@@ -78,7 +78,10 @@ pub(crate) fn read_direct(
     let short = read.may_be_short(reader);
     let Some(parked) = reader.reading.read(read.offset, read.len, short, done) else { return };
     let (for_signal, on) = (pending.clone(), handle.clone());
+    let timer = reader.timing.as_ref().map(|timing| timing.time(Awaited::Bytes));
     let interrupt = Box::new(move |why: Why| {
+        // It ends with the waiter, whether or not this is called.
+        drop(timer);
         if parked.cancel()
             && let Some(answer) = for_signal.lock().0.take()
         {

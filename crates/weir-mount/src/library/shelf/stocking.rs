@@ -288,7 +288,11 @@ pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
         fs.events.tell(FileEvent::Opened { file: file.version, task: task.key });
         task.gatherer().inspect(|it| it.opened((file.place.dir, &file.place.path), file.version));
         task.totals.bytes_read.fetch_add(file.bytes, Relaxed);
-        if pipeline.file_rule(&file.place.path).is_some_and(|it| it.keep != Keep::UntilDeleted) {
+        let rule = pipeline.file_rule(&file.place.path);
+        if rule.zip(task.step.as_ref()).is_some_and(|(rule, step)| rule.is_reader(step)) {
+            task.timing().inspect(|it| it.opened(file.place.clone(), None));
+        }
+        if rule.is_some_and(|it| it.keep != Keep::UntilDeleted) {
             *task.last_input.lock() = Some(file.place.clone());
         }
         if let Ok(Inode::File(node)) = fs.inodes.get(file.fuse_ino.load(SeqCst)).as_deref() {

@@ -3,6 +3,7 @@
 mod chart;
 mod night;
 mod page;
+mod scans;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -11,9 +12,12 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use serde_bytes::ByteBuf;
 use tokio::time::timeout;
-use weir_core::State;
+use weir_core::{Member, Standing, State};
 
-use crate::admin::{Ask, Client, Facts, Survey, SurveyedNode, next_frame};
+use crate::admin::scans::Row;
+use crate::admin::scans::State::{Filling, Stuck};
+use crate::admin::{Ask, Client, Facts, Overview, Survey, SurveyedNode, next_frame};
+use crate::server::record::{Event, Line};
 use crate::{folder, record_files, text};
 use night::{Gathered, Mishap};
 
@@ -52,11 +56,32 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let ongoing = stalls.map(|wait| format!("Stalled now: {}.", wait.describe(&node.name)));
         gathered.gaps.extend(ongoing);
     }
+    let drained = record_files::drained(&client.cluster);
+    for (name, path) in &drained {
+        gathered.add(name, &std::fs::read(path)?, false);
+    }
     let since_ns = args.last.and_then(|last| now.checked_sub(last)).map_or(0, text::to_ns);
-    let night = gathered.finish(since_ns, text::to_ns(now), still_failed(&client, &survey).await);
+    let mut night =
+        gathered.finish(since_ns, text::to_ns(now), still_failed(&client, &survey).await);
+    let members = survey.overview.iter().flat_map(|it| it.members.values());
+    for Member { host, .. } in
+        members.filter(|it| it.standing == Standing::Removed && it.since_ns >= night.span.start)
+    {
+        if drained.iter().all(|(name, _)| *name != host.name) {
+            night
+                .gaps
+                .push(format!("{} was drained, and its record is not on this host.", host.name));
+        }
+    }
+    let mut scans = scans(&client, &survey, night.span.start).await.unwrap_or_else(|error| {
+        night.gaps.push(format!("The table of scans is missing: {error:#}."));
+        Vec::new()
+    });
     night.gaps.iter().for_each(|gap| eprintln!("weir: {gap}"));
     ensure!(!night.steps.is_empty(), "no task or file is on record");
-    let page = page::render(&night).into_string();
+    let is_within = |at: f64| at + 0.001 >= night.span.start as f64 / 1e9;
+    scans.retain(|row| row.fired_at.map_or(matches!(row.state, Filling | Stuck), is_within));
+    let page = page::render(&night, &scans).into_string();
     if args.output == Path::new("-") {
         print!("{page}");
     } else {
@@ -65,6 +90,27 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         println!("Wrote {shown}");
     }
     Ok(())
+}
+
+/// From the catalog if that answers, and else as `weir down` has left it.
+async fn scans(client: &Client, survey: &Survey, since_ns: i64) -> Result<Vec<Row>> {
+    if survey.overview.as_ref().is_some_and(Overview::is_complete) {
+        return Ok(client.all_scans(None).await?.rows);
+    }
+    let rules = weir_core::Rules::try_from((0, client.cluster.rules.as_str().into()));
+    if rules.is_ok_and(|it| it.pipeline.directories.is_empty()) {
+        return Ok(Vec::new());
+    }
+    client.saved_scans(since_ns).context("the catalog does not answer")
+}
+
+/// Copies the record of a node that is being drained into the cluster's folder.
+pub async fn keep_record(client: &Client, node: &SurveyedNode) -> Result<()> {
+    let mut record = fetch(client, node).await?;
+    if node.vitals.is_ok() {
+        record.extend(crate::task::to_line(&Line::now(Event::Stopped { discard: false }))?);
+    }
+    record_files::keep_drained(&client.cluster, &node.spec, &record)
 }
 
 /// From its server if that answers, and else from this host's disks.

@@ -323,11 +323,7 @@ impl Night {
 }
 
 pub fn duration(ns: i64) -> String {
-    match ns.max(0) / 1_000_000 {
-        ms @ ..1000 => format!("{ms} ms"),
-        ms @ ..120_000 => format!("{:.1} s", ms as f64 / 1000.0),
-        ms => text::span(std::time::Duration::from_millis(ms as u64)).to_string(),
-    }
+    crate::admin::scans::seconds((ns / 1_000_000) as f64 / 1000.0)
 }
 
 pub fn length(span: &Span) -> i64 {

@@ -6,11 +6,12 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart;
 use super::night::{Night, Run, Step, duration, length};
+use crate::admin::scans::Row;
 use crate::text;
 
 const MOST_ROWS: usize = 100;
 
-pub fn render(night: &Night) -> Markup {
+pub fn render(night: &Night, scans: &[Row]) -> Markup {
     let steps = &night.steps[..night.steps.len().min(MOST_ROWS)];
     html! {
         (DOCTYPE)
@@ -26,6 +27,7 @@ pub fn render(night: &Night) -> Markup {
                 h1 { "The night of " (text::moment(night.span.start)) }
                 (headline(night))
                 @for gap in night.gaps.iter().take(MOST_ROWS) { p.gap { (gap) } }
+                @if !scans.is_empty() { h2 { "Scans" } (super::scans::section(scans)) }
                 h2 { "Timeline" }
                 (chart::timeline(night, steps))
                 h2 { "Steps" }

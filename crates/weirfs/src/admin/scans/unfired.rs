@@ -4,13 +4,13 @@ use std::fmt;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use weir_core::{DirInfo, StepReport, StepState};
+use weir_core::{DirInfo, ScanRow, StepReport, StepState};
 use weir_rules::{DirCommit, DirRule};
 
-use super::Overview;
+use crate::admin::Overview;
 use crate::{paths, text};
 
-pub struct Scan<'o> {
+pub struct Unfired<'o> {
     pub info: &'o DirInfo,
     rule: &'o DirRule,
     /// From its first file, by the clocks of two hosts.
@@ -19,16 +19,10 @@ pub struct Scan<'o> {
 
 impl Overview {
     /// Each shard's oldest few, oldest first.
-    pub fn unfired(&self) -> Vec<Scan<'_>> {
+    pub fn unfired(&self) -> Vec<Unfired<'_>> {
         let now_ns = weir_node::wall_ns();
-        let filling = self.answered().flat_map(|shard| &shard.filling);
-        let mut scans = Vec::from_iter(filling.filter_map(|info| {
-            // A stored directory may lack the first of these.
-            let since_ns = [info.times.filling_since_ns, info.times.ctime_ns];
-            let since_ns = since_ns.into_iter().find(|&ns| ns != 0).unwrap_or(now_ns);
-            let age = Duration::from_nanos(now_ns.saturating_sub(since_ns).try_into().unwrap_or(0));
-            Some(Scan { info, rule: self.rules.pipeline.dir_rule(&info.path)?, age })
-        }));
+        let rows = self.scans.iter().flat_map(|page| &page.rows);
+        let mut scans = Vec::from_iter(rows.filter_map(|row| Unfired::of(row, self, now_ns)));
         scans.sort_by_key(|scan| std::cmp::Reverse(scan.age));
         scans
     }
@@ -79,8 +73,8 @@ impl Overview {
         })
     }
 
-    fn holdup_of(&self, scan: &Scan) -> Option<String> {
-        let Scan { info, rule, .. } = scan;
+    pub(super) fn holdup_of(&self, scan: &Unfired) -> Option<String> {
+        let Unfired { info, rule, .. } = scan;
         if info.has_quorum() {
             return None;
         }
@@ -116,7 +110,29 @@ fn is_mending(report: &StepReport) -> bool {
     report.state == StepState::Open && (report.workers > Some(0) || has_retries)
 }
 
-impl Scan<'_> {
+impl<'o> Unfired<'o> {
+    pub(super) fn of(row: &'o ScanRow, overview: &'o Overview, now_ns: i64) -> Option<Self> {
+        let info = row.info.as_deref().filter(|info| !info.fired)?;
+        // A stored directory may lack the first of these.
+        let since_ns = [info.times.filling_since_ns, info.times.ctime_ns];
+        let since_ns = since_ns.into_iter().find(|&ns| ns != 0).unwrap_or(now_ns);
+        let age = Duration::from_nanos(now_ns.saturating_sub(since_ns).try_into().unwrap_or(0));
+        Some(Self { info, rule: overview.rules.pipeline.dir_rule(&info.path)?, age })
+    }
+
+    /// Says for how long it has waited, and for what.
+    pub(super) fn wait(&self) -> String {
+        let committed = text::count(self.info.tally.committed, "file");
+        let lacks = self.lacks().into_iter().filter(|&(_, count)| count > 0);
+        let lacks = String::from_iter(lacks.map(|(state, count)| format!(", {count} {state}")));
+        let awaited = match (&self.rule.commit, self.wanted()) {
+            (DirCommit::Exit, None) => ", for its writer step's success",
+            (DirCommit::After(_), None) => ", for what its `after` names",
+            _ => "",
+        };
+        format!("has waited {} with {committed} committed{lacks}{awaited}", text::span(self.age))
+    }
+
     /// The states in which a file holds its directory back.
     pub const LACKS: [&'static str; 3] = ["missing", "growing", "failed"];
 
@@ -150,17 +166,8 @@ impl Scan<'_> {
     }
 }
 
-impl fmt::Display for Scan<'_> {
+impl fmt::Display for Unfired<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (path, age) = (paths::show(&self.info.path), text::span(self.age));
-        let committed = text::count(self.info.tally.committed, "file");
-        write!(f, "{path} has waited {age} with {committed} committed")?;
-        let mut lacks = self.lacks().into_iter().filter(|&(_, count)| count > 0);
-        lacks.try_for_each(|(state, count)| write!(f, ", {count} {state}"))?;
-        match (&self.rule.commit, self.wanted()) {
-            (DirCommit::Exit, None) => f.write_str(", for its writer step's success"),
-            (DirCommit::After(_), None) => f.write_str(", for what its `after` names"),
-            _ => Ok(()),
-        }
+        write!(f, "{} {}", paths::show(&self.info.path), self.wait())
     }
 }
