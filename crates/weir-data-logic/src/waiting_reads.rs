@@ -20,8 +20,6 @@ use crate::message::MAX_FILE_BYTES;
 use crate::sources::Sources;
 use crate::turns::Turn;
 
-/// Read-ahead starts at the first of these, and doubles up to the second while reads run on.
-const WINDOW_BYTES: Range<u64> = (256 << 10)..(8 << 20);
 /// Reads in their turns may take this fraction of what caches can have, and early ones as much again.
 const TURNS_SHARE: u64 = 6;
 
@@ -43,37 +41,6 @@ pub struct Parked {
     /// It has asked in the turn that it holds.
     has_asked: bool,
     may_ask_early: bool,
-}
-
-/// Where one handle's reads have got to.
-#[derive(Default)]
-pub struct ReadAhead {
-    /// Where the last read began and ended.
-    last: Range<u64>,
-    asked_to: u64,
-    window_bytes: u64,
-}
-
-impl ReadAhead {
-    /// What to ask for now. Asking waits until half the window is used, so that wants are few.
-    pub(crate) fn after(&mut self, read: Range<u64>, limit_bytes: u64) -> Option<Range<u64>> {
-        let runs_on = (self.last.start..=self.last.end.max(self.asked_to)).contains(&read.start);
-        self.last = read.clone();
-        if !runs_on {
-            (self.asked_to, self.window_bytes) = (0, 0);
-            return None;
-        }
-        if self.asked_to > read.end + self.window_bytes / 2 {
-            return None;
-        }
-        let wanted_bytes = (self.window_bytes * 2).max((read.end - read.start).saturating_mul(2));
-        self.window_bytes =
-            wanted_bytes.clamp(WINDOW_BYTES.start, WINDOW_BYTES.end).min(limit_bytes);
-        let grid = if self.window_bytes < WINDOW_BYTES.start { 1 } else { WINDOW_BYTES.start };
-        let from = self.asked_to.max(read.end);
-        self.asked_to = (read.end + self.window_bytes).next_multiple_of(grid).min(MAX_FILE_BYTES);
-        Some(from..self.asked_to)
-    }
 }
 
 impl Request {

@@ -306,6 +306,10 @@ impl Node {
         self.0.store.lend(bytes)
     }
 
+    pub fn lend_again(&self, old: Vec<crate::Loan>, bytes: usize) -> Option<crate::Loan> {
+        self.0.store.lend_again(old, bytes)
+    }
+
     /// Copies the bytes of a write that may have to wait, without exceeding the node's cap.
     pub fn hold(&self, bytes: &[u8]) -> crate::Held {
         self.0.store.hold(bytes)

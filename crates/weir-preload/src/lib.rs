@@ -24,6 +24,7 @@ pub mod ring;
 mod sealed;
 pub mod shelf;
 mod sys;
+pub mod window;
 
 use core::ffi::CStr;
 
@@ -64,6 +65,9 @@ pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir2";
 /// As [`WILL_MKDIR`], for a create. Three octal digits of its mode come before the path. If it exists, the thread's
 /// next `open` makes the file even without `O_CREAT`. Unless that opens a file of the mount, it must ask for this name alone.
 pub const WILL_CREATE: &[u8] = b"user.weir.create:";
+
+/// With a server's process id after it, the abstract socket that hands out its memory.
+pub const SOCKET_PREFIX: &str = "weir-memory-";
 
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
 #[repr(C)]

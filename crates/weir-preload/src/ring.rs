@@ -1,7 +1,7 @@
 //! A ring: memory through which one process reads or writes one file without the kernel.
 //!
 //! Either the server fills it with the file's bytes in order, and positions are the file's offsets,
-//! or the program does, and it is a [`crate::log`].
+//! or the program does, and it is a [`crate::log`], or it is a [`crate::window`].
 //!
 //! The program may move its *position* up to the server's *bound*.
 //! It copies first and moves afterwards, by one compare-and-swap, so a call has happened wholly or
@@ -55,6 +55,10 @@ impl Order {
     pub const NEEDS_OPENER: u64 = 1 << 32;
     /// Added to the answer's kind if it has.
     pub const IS_OPENER: u64 = 1 << 33;
+    /// Added to a kind if a window will do.
+    pub const TAKES_WINDOW: u64 = 1 << 34;
+    /// Added to the answer's kind if it is one.
+    pub const IS_WINDOW: u64 = 1 << 35;
 
     /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]
@@ -115,6 +119,14 @@ impl Bell {
 #[repr(C, align(128))]
 struct Position(AtomicU64, AtomicU64);
 
+#[repr(C, align(128))]
+pub struct Window {
+    pub(crate) copy: [AtomicU64; 4],
+    /// How many ranges there is room for, or 0 if none is to be noted.
+    pub(crate) room: AtomicU64,
+    pub(crate) noted: AtomicU64,
+}
+
 /// A program can write anything here, so its server believes none of it without checking.
 #[repr(C)]
 pub struct Header {
@@ -135,6 +147,7 @@ pub struct Header {
     /// The server's thread. The kernel changes it if that dies, before the mount goes.
     pub(crate) tender: AtomicU32,
     pub log: Log,
+    pub window: Window,
 }
 
 impl Header {
@@ -252,23 +265,33 @@ impl<'a> Ring<'a> {
     /// `from` must have `len` bytes.
     pub unsafe fn put_from(&self, offset: u64, from: *const u8, len: usize) {
         // SAFETY: each run is inside the mapping, and ends within `len`.
-        self.runs(offset, len, |run, done, len| unsafe { ptr::copy(from.add(done), run, len) });
+        self.runs(offset, len, |run, done, len| unsafe { copy(from.add(done), run, len) });
     }
 
     /// # Safety
     /// `to` must have room for `len` bytes.
     pub unsafe fn get(&self, offset: u64, to: *mut u8, len: usize) {
         // SAFETY: each run is inside the mapping, and ends within `len`.
-        self.runs(offset, len, |run, done, len| unsafe { ptr::copy(run, to.add(done), len) });
+        self.runs(offset, len, |run, done, len| unsafe { copy(run, to.add(done), len) });
     }
 
-    /// Copies use `memmove`, since a `memcpy` that names no release of glibc gets its oldest.
     fn runs(&self, offset: u64, len: usize, copy: impl Fn(*mut u8, usize, usize)) {
         let mut done = 0;
         while done < len {
-            let (run, run_len) = self.run(offset + done as u64, (len - done).min(COPY_BYTES));
+            let (run, run_len) = self.run(offset + done as u64, len - done);
             copy(run, done, run_len);
             done += run_len;
         }
+    }
+}
+
+/// It uses `memmove`, since a `memcpy` that names no release of glibc gets its oldest.
+///
+/// # Safety
+/// Both must have `len` bytes.
+pub(crate) unsafe fn copy(from: *const u8, to: *mut u8, len: usize) {
+    for at in (0..len).step_by(COPY_BYTES) {
+        // SAFETY: passed on to the caller.
+        unsafe { ptr::copy(from.add(at), to.add(at), COPY_BYTES.min(len - at)) };
     }
 }

@@ -53,6 +53,7 @@ numbers! {
     PREADV 295 69  SET_ROBUST_LIST 273 99  MPROTECT 10 226
     GETPID 39 172  PREAD 17 67  PWRITE 18 68  SIGPROCMASK 14 135
     PRCTL 157 167  DUP3 292 24  PIDFD_OPEN 434 434  PIDFD_GETFD 438 438
+    SOCKET 41 198  CONNECT 42 203  SENDTO 44 206  RECVMSG 47 212  SETSOCKOPT 54 208  GETSOCKOPT 55 209  GETEUID 107 175
 }
 
 /// Has `dlsym` look in the libraries after this one.
@@ -214,4 +215,9 @@ impl Lock {
         // SAFETY: both commands read and fill in at most this.
         unsafe { call(FCNTL, [fd as usize, command, &raw mut *self as usize]) }.ok().map(drop)
     }
+}
+
+pub fn digits(number: u64) -> impl Iterator<Item = u8> {
+    let powers = (0..=number.checked_ilog10().unwrap_or(0)).rev().map(|power| 10u64.pow(power));
+    powers.map(move |power| b'0' + (number.checked_div(power).unwrap_or(0) % 10) as u8)
 }

@@ -506,6 +506,24 @@ fn a_read_waits_out_an_outage_of_the_whole_network() {
 }
 
 #[test]
+fn a_few_bytes_of_each_plane_come_in_few_round_trips_and_with_little_else() {
+    checked_and_not([ROOMY; 5], async |stage| {
+        let file = stage.put(0, 200 * MIB).await;
+        let node =
+            (1..5).find(|&node| file.holders.iter().all(|it| it.node() != NodeId(node))).unwrap();
+        let (mut reading, mut waits) = (stage.on(node).open(&file, None), 0);
+        for at in (0..200).map(|plane| plane * MIB + 700_000) {
+            let began = stage.sim.now();
+            assert_eq!(reading.read(at..at + 4, false).await, Ok(4));
+            waits += u32::from(stage.sim.now() > began);
+        }
+        reading.close();
+        assert!(stage.is_checked() || waits < 100, "{waits} reads waited");
+        assert!(stage.received_bytes(node) < MIB);
+    });
+}
+
+#[test]
 fn a_gathered_range_is_all_that_is_sent() {
     checked_and_not([ROOMY; 5], async |stage| {
         let file = stage.put(0, 40 * MIB).await;

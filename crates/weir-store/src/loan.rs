@@ -16,15 +16,22 @@ pub struct Loan {
 }
 
 impl Loan {
-    pub(crate) fn take(shared: &Shared, bytes: usize) -> Option<Self> {
+    /// It uses the pieces of the `old` first.
+    pub(crate) fn take(shared: &Shared, old: Vec<Self>, bytes: usize) -> Option<Self> {
+        let (mut loan, count) = (Self { pieces: SmallVec::new() }, bytes.div_ceil(PIECE_BYTES));
+        for mut old in old {
+            let taken = old.pieces.len().min(count - loan.pieces.len());
+            loan.pieces.extend(old.pieces.drain(..taken));
+        }
         let room_bytes = shared.budget.room_bytes(Class::Home { rank: 0 });
-        if room_bytes / SPARE_FACTOR < bytes as u64 {
+        if (room_bytes + (loan.pieces.len() * PIECE_BYTES) as u64) / SPARE_FACTOR < bytes as u64 {
             return None;
         }
-        let lens = vec![PIECE_BYTES; bytes.div_ceil(PIECE_BYTES)];
+        let lens = vec![PIECE_BYTES; count - loan.pieces.len()];
         let mut pieces = shared.arena.take(&lens, Claim::Overhead).ok()?;
         pieces.iter_mut().for_each(Blank::release_pages);
-        Some(Self { pieces })
+        loan.pieces.extend(pieces);
+        Some(loan)
     }
 }
 

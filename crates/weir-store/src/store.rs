@@ -157,7 +157,12 @@ impl Store {
 
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
-        crate::Loan::take(&self.0.shared, bytes)
+        self.lend_again(Vec::new(), bytes)
+    }
+
+    /// The same in place of the `old`, whose memory must have been freed.
+    pub fn lend_again(&self, old: Vec<crate::Loan>, bytes: usize) -> Option<crate::Loan> {
+        crate::Loan::take(&self.0.shared, old, bytes)
     }
 
     /// Copies the bytes of a write that may have to wait, without exceeding the cap.

@@ -11,7 +11,8 @@ use crate::error::ReadError;
 use crate::fetch::Supply;
 use crate::host::{Answer, Blob, Context, Effect, Host};
 use crate::message::MAX_FILE_BYTES;
-use crate::waiting_reads::{Parked, ReadAhead, Request};
+use crate::read_ahead::ReadAhead;
+use crate::waiting_reads::{Parked, Request};
 
 /// Having a file sent here before anybody reads it, even while its bytes may still change.
 #[derive(Clone, Copy, Default)]
@@ -97,10 +98,11 @@ impl<H: Host> File<H> {
         let answer = read.advance(cx, &mut self.sources);
         if let Some(fetch) =
             self.sources.fetch.as_mut().filter(|_| self.sources.holding.link().is_none())
-            && let limit_bytes = fetch.read_ahead_bytes(cx) / u64::from(self.readers.max(1))
-            && let Some(range) = ahead.after(request.range(), limit_bytes)
         {
-            self.sources.want(cx, range);
+            let limit_bytes = fetch.read_ahead_bytes(cx) / u64::from(self.readers.max(1));
+            for range in ahead.after(request.range(), limit_bytes, self.sources.fate.is_some()) {
+                self.sources.want(cx, range);
+            }
         }
         let token = read.token;
         if answer.is_none() {

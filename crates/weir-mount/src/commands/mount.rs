@@ -50,6 +50,7 @@ impl Mount {
         let rings = Arc::default();
         let session = session::mount(fs.clone(), Arc::clone(&rings), at, &options)?;
         fs.runtime.spawn(stopping::keep_time(Arc::downgrade(&fs), Arc::clone(&rings)));
+        fs.runtime.spawn(crate::library::handing::serve(Arc::downgrade(&fs)));
         let pruning = Pruning::start(fs.clone(), session.notifier());
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));

@@ -39,8 +39,12 @@ impl Edge {
         let _turn = self.turn(request, if read.for_cache { 0 } else { read.len });
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
-        read.is_probe =
-            read.len == 1 && handle.file.reader().is_some_and(|it| it.ring_slot.is_filling());
+        if let Some(reader) = handle.file.reader() {
+            read.is_probe = read.len == 1 && reader.ring_slot.is_filling();
+            if !handle.may_write {
+                reader.count_request();
+            }
+        }
         let is_first_page = read.for_cache && !handle.file.has_pages();
         handle.file.note_look(read.for_cache);
         if is_first_page && handle.may_write {

@@ -10,6 +10,7 @@ use weir_core::{Fate, GenId, Name, Shape};
 use weir_fs::open::Pace;
 use weir_node::awaiting::Place;
 use weir_node::coverage::Coverage;
+use weir_preload::ring::LEAST_SEALED_BYTES;
 use weir_preload::steady_ns;
 use weir_process::uring::Uring;
 
@@ -145,6 +146,8 @@ pub(crate) struct Reader {
     pub is_direct: bool,
     /// A ring would be faster than the mount, and the server hears of each `close`.
     pub suits_a_ring: bool,
+    /// How many of its reads the mount has answered.
+    pub requests: AtomicU64,
     /// Where it was opened, if it was growing there until its task should exit.
     pub followed_at: Option<Place>,
     pub guards: Guards,
@@ -226,6 +229,22 @@ impl Reader {
     /// The path to wait under. A new name with no rule would have the file commit for the wait.
     pub fn awaited_path(&self, file: &OpenFile) -> Name {
         self.followed_at.as_ref().map_or_else(|| file.named.path(), |place| place.path.clone())
+    }
+
+    /// How many requests cost as much as a sealed copy of this size.
+    pub fn requests_worth_a_copy(bytes: u64) -> u64 {
+        bytes / (64 << 10)
+    }
+
+    /// A log is taken back once a window would be worth more, so that its program asks again.
+    pub fn count_request(&self) {
+        let requests = self.requests.fetch_add(1, Relaxed) + 1;
+        let is_due =
+            |bytes| bytes >= LEAST_SEALED_BYTES && requests == Self::requests_worth_a_copy(bytes);
+        if self.ring_slot.log().is_some() && self.try_size().is_some_and(|it| it.is_ok_and(is_due))
+        {
+            self.ring_slot.close();
+        }
     }
 
     pub fn misstate(&self, tid: u32) {

@@ -15,7 +15,7 @@ use crate::growing::file::{GrowingFile, Hold};
 use crate::handles::handle::{Content, Handle};
 use crate::processes::process::Process;
 use crate::shared_memory::flow::{Flow, MAX_OFFSET, Space};
-use crate::shared_memory::slot::Log;
+use crate::shared_memory::slot::{Kind, Log};
 
 /// A writer that leaves this much between two looks is fast. A slower one wakes it on every call.
 const FAST_BYTES: u64 = 16 << 10;
@@ -122,7 +122,7 @@ impl Inlet {
             backlog: backlog.into(),
             opened_at_ns: steady_ns(),
         });
-        if !slot.attach(&inlet.flow, Some(inlet.clone())) {
+        if !slot.attach(&inlet.flow, Kind::Log(inlet.clone())) {
             inlet.flow.close();
             return None;
         }

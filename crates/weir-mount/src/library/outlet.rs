@@ -13,6 +13,7 @@ use crate::calls::read::bookkeeping::ReadRequest;
 use crate::fs::Fs;
 use crate::handles::handle::{Content, Handle, Reader};
 use crate::shared_memory::flow::{Flow, Space};
+use crate::shared_memory::slot::Kind;
 
 /// How much is read ahead at first. It grows by as much as the program takes.
 const FIRST_AHEAD_BYTES: u64 = 256 << 10;
@@ -40,10 +41,12 @@ struct Supply {
 
 impl Outlet {
     /// `None` unless the mount would answer reads with no more than their bytes.
-    pub fn admit(fs: &Fs, handle: &Handle) -> Option<Arc<Reader>> {
+    pub fn admit(fs: &Fs, handle: &Handle, task: u64) -> Option<Arc<Reader>> {
         let Content::Reader(reader) = handle.file.content() else { return None };
         let may_read = reader.pace != Pace::AfterCommit && fs.node.is_serving();
         let is_free = !reader.ring_slot.is_attached() && reader.guards.told_bytes.is_none();
+        let borrower = reader.coverage.get().and_then(|coverage| coverage.borrower());
+        let may_read = may_read && borrower.is_none_or(|borrower| borrower == task);
         (may_read && reader.suits_a_ring && is_free).then_some(reader)
     }
 
@@ -60,7 +63,7 @@ impl Outlet {
         if reader.try_size().is_some() {
             flow.tell_committed();
         }
-        if !reader.ring_slot.attach(&flow, None) {
+        if !reader.ring_slot.attach(&flow, Kind::Outlet) {
             flow.close();
             return None;
         }

@@ -22,6 +22,7 @@ use crate::ids::inode::Inode;
 use crate::library::inlet::Inlet;
 use crate::library::outlet::Outlet;
 use crate::library::sealed;
+use crate::library::window::Window;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::{Flow, IDLE_LIMIT, MAX_OFFSET, Space};
 
@@ -62,6 +63,7 @@ struct Lent {
 enum Job {
     In(Arc<Inlet>),
     Out(Arc<Outlet>),
+    Window(Window),
 }
 
 /// Answers [`weir_preload::ring::LEND`]. A refusal only leaves the program on the mount.
@@ -74,7 +76,8 @@ pub(crate) async fn lend_ring(
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
     let is_opener = Arc::ptr_eq(&handle.opener, process);
     (is_opener || order.kind & Order::NEEDS_OPENER == 0).then_some(())?;
-    let order = Order { kind: order.kind & !Order::NEEDS_OPENER, ..order };
+    let takes_window = order.kind & Order::TAKES_WINDOW != 0;
+    let order = Order { kind: order.kind & !(Order::NEEDS_OPENER | Order::TAKES_WINDOW), ..order };
     match order.kind {
         Order::POSITION => {
             return Some(Order { offset: handle.position.correct(order.offset), ..order });
@@ -91,7 +94,7 @@ pub(crate) async fn lend_ring(
     }
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
-    let is_fit = len <= ring_bytes / 2 && offset < MAX_OFFSET && !handle.uring.is_doubted();
+    let is_fit = offset < MAX_OFFSET && !handle.uring.is_doubted();
     if uid != fs.owner.0 || !is_fit || !handle.mappings_ahead().is_empty() {
         return None;
     }
@@ -103,12 +106,14 @@ pub(crate) async fn lend_ring(
     }
     let read = ReadRequest { offset, len, for_cache: false, is_probe: false };
     let is_log = Inlet::admits(fs, handle);
-    let reader = match order.kind {
-        Order::READS => Outlet::admit(fs, handle),
-        Order::SEEKS if !is_log => Outlet::admit(fs, handle),
-        _ => None,
+    let reader =
+        Outlet::admit(fs, handle, process.task.key).filter(|_| order.kind != Order::WRITES);
+    let copy = match reader.as_ref().filter(|_| takes_window) {
+        Some(reader) => Box::pin(Window::find_copy(call, handle, reader, order.kind)).await,
+        None => None,
     };
-    (reader.is_some() || is_log).then_some(())?;
+    let reader = reader.filter(|_| copy.is_some() || order.kind == Order::READS || !is_log);
+    (copy.is_some() || len <= ring_bytes / 2 && (reader.is_some() || is_log)).then_some(())?;
     let start = (offset, order.kind == Order::WRITES);
     let mut rings = all.0.lock();
     let inode = match rings.get(&order.ring.inode).filter(is_mine) {
@@ -120,20 +125,23 @@ pub(crate) async fn lend_ring(
         _ => return None,
     };
     let lent = rings.get_mut(&inode)?;
-    let capacity = (4 * len).next_power_of_two().max(LEAST_USED_BYTES) as u64;
+    let capacity = (4 * len.min(ring_bytes)).next_power_of_two().max(LEAST_USED_BYTES) as u64;
     let space = Space { memory: lent.memory.clone(), capacity };
-    let job = match reader {
-        Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),
-        None => Job::In(Inlet::open(fs, (process, tid), handle, start, space)?),
+    let job = match (reader, copy) {
+        (Some(reader), Some(copy)) => Job::Window(Window::open(handle, reader, copy, space)?),
+        (Some(reader), None) => Job::Out(Outlet::open(handle, reader, read, space)?),
+        (None, _) => Job::In(Inlet::open(fs, (process, tid), handle, start, space)?),
     };
     lent.flow = Some(match &job {
         Job::In(inlet) => inlet.flow.clone(),
         Job::Out(outlet) => outlet.flow.clone(),
+        Job::Window(window) => window.flow.clone(),
     });
     lent.job = Some(job);
     keep_direct(fs, handle);
     lent.thread.unpark();
     let kind = order.kind | if is_opener { Order::IS_OPENER } else { 0 };
+    let kind = kind | if copy.is_some() { Order::IS_WINDOW } else { 0 };
     Some(Order { kind, ring: lent.memory.address(), ..order })
 }
 
@@ -178,6 +186,7 @@ fn serve(fs: &Fs, all: &Rings, memory: &Memory, loan: Loan) {
         drop(rings);
         match job {
             Some(Job::Out(outlet)) => memory.tend(|| outlet.run(fs)),
+            Some(Job::Window(window)) => memory.tend(|| window.run(fs)),
             Some(Job::In(inlet)) => match memory.tend(|| inlet.run(fs)) {
                 rest if rest.is_empty() => inlet.finish(),
                 rest => break Some((inlet, rest)),

@@ -28,7 +28,7 @@ pub(crate) struct Space {
 }
 
 impl Space {
-    fn ring(&self) -> Ring<'_> {
+    pub fn ring(&self) -> Ring<'_> {
         self.memory.ring().narrowed(self.capacity)
     }
 }

@@ -18,20 +18,26 @@ pub(crate) trait Log: Send + Sync {
     fn catch_up(&self) -> bool;
 }
 
-type Attached = (Arc<Flow>, Option<Arc<dyn Log>>);
+#[derive(Clone)]
+pub(crate) enum Kind {
+    /// The server fills it, in order.
+    Outlet,
+    Log(Arc<dyn Log>),
+    Window,
+}
 
 #[derive(Default)]
 pub(crate) struct RingSlot {
-    ring: Mutex<Option<Attached>>,
+    ring: Mutex<Option<(Arc<Flow>, Kind)>>,
     /// The kernel has been given a false size: see [`crate::growing::kernel_size`].
     pub has_misled: AtomicBool,
 }
 
 impl RingSlot {
     /// False if it has one already.
-    pub fn attach(&self, flow: &Arc<Flow>, log: Option<Arc<dyn Log>>) -> bool {
+    pub fn attach(&self, flow: &Arc<Flow>, kind: Kind) -> bool {
         let mut ring = self.ring.lock();
-        Arc::ptr_eq(&ring.get_or_insert_with(|| (flow.clone(), log)).0, flow)
+        Arc::ptr_eq(&ring.get_or_insert_with(|| (flow.clone(), kind)).0, flow)
     }
 
     pub fn detach(&self) {
@@ -44,7 +50,11 @@ impl RingSlot {
     }
 
     pub fn log(&self) -> Option<Arc<dyn Log>> {
-        self.ring.lock().as_ref()?.1.clone()
+        if let Kind::Log(log) = &self.ring.lock().as_ref()?.1 { Some(log.clone()) } else { None }
+    }
+
+    fn outlet(&self) -> Option<Arc<Flow>> {
+        Some(self.ring.lock().as_ref().filter(|it| matches!(it.1, Kind::Outlet))?.0.clone())
     }
 
     pub fn is_attached(&self) -> bool {
@@ -63,14 +73,12 @@ impl RingSlot {
 
     /// Whether it has one that the server fills, and that is open.
     pub fn is_filling(&self) -> bool {
-        self.log().is_none() && self.flow().is_some_and(|flow| !flow.position().is_final)
+        self.outlet().is_some_and(|flow| !flow.position().is_final)
     }
 
     /// For a read through the mount, which moves the offset past a ring that the server fills.
-    pub fn close_unless_log(&self) {
-        if self.log().is_none() {
-            self.close();
-        }
+    pub fn close_outlet(&self) {
+        self.outlet().map(|flow| flow.close());
     }
 
     /// Has the writes that went through it take effect, and leaves it open. False if they must wait.

@@ -2,6 +2,9 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use parking_lot::Mutex;
 
 /// Reads of about this size cost the same with and without the page cache, the first time.
 const BULK_BYTES: u64 = 96 << 10;
@@ -15,6 +18,8 @@ pub(crate) struct Totals {
     /// A moving average of what its programs' own reads ask for. 0 before the first.
     read_call_bytes: AtomicU64,
     read_ahead_bytes: AtomicU64,
+    /// The inode of the last file of which a sealed copy was mapped, and when.
+    pub last_mapped: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Totals {

@@ -11,7 +11,7 @@ use super::maps::{PRIVATE, SHARED, map_sealed};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::sending::{self, Message};
-use super::slots::Stream;
+use super::slots::{self, Stream};
 use super::transfer::Transfer;
 use super::turns::{apart, apart_from_all};
 use super::{controls, is_mounts, sizes};
@@ -279,7 +279,7 @@ pub unsafe extern "C" fn close(fd: c_int) -> c_int {
         kernel::keep_open(fd);
     }
     // SAFETY: passed on to the caller.
-    apart(fd, || unsafe { original::close(fd) })
+    slots::close(fd, || unsafe { original::close(fd) })
 }
 
 macro_rules! replacements {

@@ -2,8 +2,8 @@
 
 use core::cell::UnsafeCell;
 use core::ptr::null_mut;
-use core::sync::atomic::Ordering::{AcqRel, Acquire, Release};
-use core::sync::atomic::{AtomicBool, AtomicPtr};
+use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use core::sync::atomic::{AtomicPtr, AtomicU32};
 
 use super::kernel;
 
@@ -36,19 +36,27 @@ impl<T> Lazy<T> {
 /// speed.
 #[repr(C)]
 pub struct Guarded<T> {
-    is_taken: AtomicBool,
+    /// How many share it, or `u32::MAX` if one has it alone.
+    users: AtomicU32,
     value: UnsafeCell<T>,
 }
 
 impl<T> Guarded<T> {
     /// Gives up if another thread, or the code that this signal handler interrupted, has it.
     pub fn with<R>(&self, work: impl FnOnce(&mut T) -> Option<R>) -> Option<R> {
-        if self.is_taken.swap(true, Acquire) {
-            return None;
-        }
-        // SAFETY: the flag keeps everyone else out.
+        self.users.compare_exchange(0, u32::MAX, Acquire, Relaxed).ok()?;
+        // SAFETY: the count keeps everyone else out.
         let result = work(unsafe { &mut *self.value.get() });
-        self.is_taken.store(false, Release);
+        self.users.store(0, Release);
+        result
+    }
+
+    /// Gives up if one has it alone.
+    pub fn share<R>(&self, work: impl FnOnce(&T) -> Option<R>) -> Option<R> {
+        self.users.fetch_update(Acquire, Relaxed, |users| users.checked_add(1)).ok()?;
+        // SAFETY: the count keeps out whoever would change it.
+        let result = work(unsafe { &*self.value.get() });
+        self.users.fetch_sub(1, Release);
         result
     }
 }

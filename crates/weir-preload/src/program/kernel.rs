@@ -6,10 +6,12 @@ use core::mem::MaybeUninit;
 use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
 
+use super::asking;
 use crate::Address;
 use crate::board::{WATCH, Watch};
 use crate::ring::{LEND, Order};
-use crate::sys::{self, call};
+use crate::sys::{self, call, digits};
+use crate::window::LOCK_BYTE;
 
 pub const AT_FDCWD: c_int = -100;
 const AT_EMPTY_PATH: usize = 0x1000;
@@ -198,6 +200,8 @@ pub fn cwd(buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]> {
 const READ: usize = 1;
 const READ_WRITE: usize = 3;
 const PRIVATE_ANONYMOUS: usize = 0x22;
+const SHARED: usize = 1;
+const DONT_FORK: usize = 10;
 
 /// Zeroed memory of the process's own, which is zero again in a forked child.
 pub fn map_private(bytes: usize) -> Option<*mut u8> {
@@ -207,12 +211,24 @@ pub fn map_private(bytes: usize) -> Option<*mut u8> {
 
 /// A server's memory, which a forked child does not inherit.
 pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
-    const SHARED: usize = 1;
-    const DONT_FORK: usize = 10;
     let (fd, access) = (open_shared(address, writable)?, if writable { READ_WRITE } else { READ });
     let base = map([0, address.bytes as usize, access, SHARED, fd as usize, 0], DONT_FORK);
     close(fd);
     base
+}
+
+/// A sealed copy, for a window. Its server keeps it for as long as it is mapped.
+pub fn map_copy(address: Address) -> Option<Part> {
+    const DONT_DUMP: usize = 16;
+    let (fd, len) = (open_shared(address, false)?, address.bytes as usize);
+    let map = |()| sys::map_huge(len, READ as c_int, SHARED as c_int, fd, 0).ok();
+    let start = sys::Lock::shared(LOCK_BYTE, 1).take(fd).and_then(map);
+    close(fd);
+    for advice in [DONT_FORK, DONT_DUMP] {
+        // SAFETY: neither changes a byte.
+        let _ = unsafe { call(sys::MADVISE, [start?, len, advice]) };
+    }
+    Some(Part { start: start? as *mut u8, len })
 }
 
 impl Address {
@@ -229,25 +245,23 @@ impl Address {
     }
 }
 
-/// Whether the server has that memory there.
-fn is_shared(address: Address) -> bool {
-    let path = address.path();
-    CStr::from_bytes_until_nul(&path).is_ok_and(|path| address.is_of(identify(AT_FDCWD, path)))
-}
-
 /// The file that holds a server's memory.
 pub fn open_shared(address: Address, writable: bool) -> Option<c_int> {
     const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
-    let path = is_shared(address).then(|| address.path())?;
-    let flags = CLOEXEC_NONBLOCK_NOCTTY | if writable { 2 } else { 0 };
-    // SAFETY: the call only reads `path`.
-    let fd =
-        unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }.ok()?;
-    if !address.is_of(identify(fd as c_int, c"")) {
-        close(fd as c_int);
+    let (path, flags) = (address.path(), CLOEXEC_NONBLOCK_NOCTTY | if writable { 2 } else { 0 });
+    let is_seen =
+        CStr::from_bytes_until_nul(&path).is_ok_and(|path| address.is_of(identify(AT_FDCWD, path)));
+    let fd = match is_seen {
+        // SAFETY: the call only reads `path`.
+        true => unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }
+            .ok()? as c_int,
+        false => asking::ask_for(address, writable)?,
+    };
+    if !address.is_of(identify(fd, c"")) {
+        close(fd);
         return None;
     }
-    Some(fd as c_int)
+    Some(fd)
 }
 
 /// For a descriptor that the program has not been given.
@@ -300,9 +314,4 @@ pub fn overwrite(table: &[AtomicPtr<c_void>], changes: &[(*mut c_void, *mut c_vo
             let _ = allow(READ);
         }
     }
-}
-
-fn digits(number: u64) -> impl Iterator<Item = u8> {
-    let powers = (0..=number.checked_ilog10().unwrap_or(0)).rev().map(|power| 10u64.pow(power));
-    powers.map(move |power| b'0' + (number.checked_div(power).unwrap_or(0) % 10) as u8)
 }

@@ -5,6 +5,7 @@
 //! Whenever it is in doubt, it passes the call on.
 
 mod announcing;
+mod asking;
 mod calls;
 mod claims;
 mod controls;
@@ -25,6 +26,7 @@ mod stdio;
 mod taking;
 mod transfer;
 mod turns;
+mod windows;
 
 use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;

@@ -2,12 +2,14 @@
 
 use core::ffi::c_int;
 use core::ops::Range;
+use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32};
+use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
 use super::claims::Claim;
 use super::guarded::{Guarded, Lazy};
-use super::{has_one_thread, kernel};
+use super::kernel::{self, Part};
+use super::{has_one_thread, turns};
 use crate::Address;
 use crate::ring::{Order, Ring};
 
@@ -38,6 +40,7 @@ struct Habit {
     slot: AtomicU8,
     looks: AtomicU8,
     seeks: AtomicBool,
+    has_window: AtomicBool,
     /// Reads and writes apart: a program may have read many local files under this number.
     calls: [AtomicI32; 2],
     inode: AtomicU32,
@@ -66,6 +69,9 @@ struct Lease {
     address: Address,
     calls: u32,
     cursor: Cursor,
+    /// The sealed copy, if the ring is a window, and a guess at the descriptor's offset.
+    copy: Part,
+    guess: AtomicU64,
 }
 
 // SAFETY: zeros are valid for atomics.
@@ -80,6 +86,15 @@ impl Lease {
 
     fn is_in_use(&self) -> bool {
         self.ring().is_some_and(|ring| !ring.header.position().1)
+    }
+
+    fn drop_copy(&mut self) {
+        let Part { start, len } =
+            core::mem::replace(&mut self.copy, Part { start: null_mut(), len: 0 });
+        if len > 0 {
+            // SAFETY: only this lease knew of the mapping.
+            unsafe { kernel::unmap(start, len) };
+        }
     }
 
     fn replace(&mut self, address: Address) -> Option<()> {
@@ -97,15 +112,34 @@ fn habit(fd: c_int) -> &'static Habit {
     &HABIT[fd as usize % HABITS]
 }
 
-/// Runs `work` on the descriptor's ring, if it has one. Unless that answers the call, the ring is
+fn slot(fd: c_int) -> Option<&'static Guarded<Lease>> {
+    TABLE.get()?.get(usize::from(habit(fd).slot.load(Relaxed)).checked_sub(1)?)
+}
+
+/// As [`with_ring`], for a window. That is left as it is if `work` does not answer.
+pub fn with_window<R>(
+    fd: c_int,
+    work: impl FnOnce(Ring<'_>, (Part, &AtomicU64), &Cursor) -> Option<R>,
+) -> Option<R> {
+    slot(fd).filter(|_| habit(fd).has_window.load(Relaxed))?.share(|lease| {
+        let ring =
+            lease.ring().filter(|_| lease.fd == fd && lease.copy.len > 0 && lease.is_in_use())?;
+        let ring = super::device().map(|_| ring.narrowed(ring.header.capacity.load(Relaxed)))?;
+        work(ring, (lease.copy, &lease.guess), &lease.cursor)
+    })
+}
+
+/// Runs `work` on the descriptor's ring, if it has one that is no window. Unless that answers the call, the ring is
 /// closed, since the call is about to move the offset past it.
 pub fn with_ring<R>(fd: c_int, work: impl FnOnce(Ring<'_>, &mut Cursor) -> Option<R>) -> Option<R> {
     let habit = habit(fd);
-    let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
-    TABLE.get()?.get(index)?.with(|lease| {
+    slot(fd)?.with(|lease| {
         let ring = lease.ring().filter(|_| lease.fd == fd)?;
         let ring = ring.narrowed(ring.header.capacity.load(Relaxed));
-        let was_open = !ring.header.position().1;
+        if lease.copy.len > 0 {
+            lease.calls = lease.calls.max(ORDERLY_CALLS * u32::from(ring.header.position().0 > 0));
+        }
+        let was_open = !ring.header.position().1 && lease.copy.len == 0;
         let answer =
             super::device().filter(|_| was_open).and_then(|_| work(ring, &mut lease.cursor));
         if answer.is_some() {
@@ -115,6 +149,7 @@ pub fn with_ring<R>(fd: c_int, work: impl FnOnce(Ring<'_>, &mut Cursor) -> Optio
         let has_strayed = was_open && !ring.is_log() && lease.calls < ORDERLY_CALLS;
         let is_news = has_strayed && !habit.seeks.swap(true, Relaxed);
         ring.header.close();
+        lease.drop_copy();
         habit.slot.store(0, Relaxed);
         let was_wasted = lease.calls < WORTHWHILE_CALLS && !is_news;
         habit.calls.iter().for_each(|it| it.store(if was_wasted { -PAUSE } else { 0 }, Relaxed));
@@ -160,13 +195,14 @@ impl Stream {
             _ => Order::READS,
         };
         let needs_opener = self.writes && end.is_none() && claim.has_turn();
-        let kind = kind | if needs_opener { Order::NEEDS_OPENER } else { 0 };
+        let kind = kind | Order::TAKES_WINDOW | if needs_opener { Order::NEEDS_OPENER } else { 0 };
         let order = Order { kind, offset, call_bytes, ..Order::default() };
         let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {
                     let is_opener = self.borrow(lease, order)?.kind & Order::IS_OPENER != 0;
+                    habit.has_window.store(lease.copy.len > 0, Relaxed);
                     let (inode, end, loaded) = (file.inode, offset, 0..0);
                     lease.cursor =
                         Cursor { may_read, may_write, is_opener, inode, offset, end, loaded };
@@ -178,17 +214,30 @@ impl Stream {
     }
 
     fn borrow(self, lease: &mut Lease, order: Order) -> Option<Order> {
+        lease.drop_copy();
         let answer = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
         (lease.fd, lease.calls) = (self.fd, 0);
         if answer.ring != lease.address && lease.replace(answer.ring).is_none() {
             super::turn_off();
         }
-        lease.ring().map(|_| answer)
+        let ring = lease.ring()?;
+        if answer.kind & Order::IS_WINDOW != 0 {
+            let copy = kernel::map_copy(ring.copy());
+            lease.copy = copy.or_else(|| {
+                ring.header.close();
+                None
+            })?;
+            lease.guess.store(order.offset, Relaxed);
+        }
+        Some(answer)
     }
 }
 
 /// For after a seek. The next call would find out by itself, but only once it had claimed its range.
 pub fn has_moved(fd: c_int, offset: u64) {
+    if with_window(fd, |_, (_, guess), _| Some(guess.swap(offset, Relaxed))).is_some() {
+        return;
+    }
     with_ring(fd, |ring, cursor| {
         cursor.offset = offset;
         (ring.is_log() || ring.header.position().0 == offset).then_some(())
@@ -197,6 +246,16 @@ pub fn has_moved(fd: c_int, offset: u64) {
 
 pub fn close_ring(fd: c_int) {
     with_ring(fd, |_, _| None::<()>);
+}
+
+/// Makes a `close`. A window goes first, so that its server need not keep the copy.
+pub fn close(fd: c_int, ask_kernel: impl FnOnce() -> c_int) -> c_int {
+    turns::apart(fd, || {
+        if habit(fd).has_window.load(Relaxed) {
+            close_ring(fd);
+        }
+        ask_kernel()
+    })
 }
 
 /// A hint.

@@ -10,9 +10,8 @@ use core::sync::atomic::AtomicPtr;
 use super::kernel::{self, Part};
 use super::originals::original::{file_close, file_read, file_seek, file_write};
 use super::sizes;
-use super::slots::Stream;
+use super::slots::{self, Stream};
 use super::transfer::Transfer;
-use super::turns;
 use crate::sys;
 
 /// The entries of `_IO_file_jumps`.
@@ -102,5 +101,5 @@ unsafe extern "C" fn seek(file: *mut File, offset: i64, whence: c_int) -> i64 {
 
 unsafe extern "C" fn close(file: *mut File) -> c_int {
     // SAFETY: stdio passes a stream that this thread may use.
-    unsafe { turns::apart((*file).fd, || file_close(file.cast())) }
+    unsafe { slots::close((*file).fd, || file_close(file.cast())) }
 }

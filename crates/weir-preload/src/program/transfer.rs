@@ -53,10 +53,19 @@ impl Transfer {
         while slots::has_ring(fd) || needs_turn && Turn::is_taken(fd) {
             // Only the mark shows a raw `close` of which the server has yet to hear.
             let is_fit = !needs_turn || claimed.take_turn(fd).is_some() && kernel::is_marked(fd);
-            let outcome = slots::with_ring(fd, |ring, cursor| {
+            let windowed = slots::with_window(fd, |ring, copy, cursor| {
                 is_fit.then_some(())?;
-                // SAFETY: passed on to the caller.
-                unsafe { self.use_ring(ring, cursor, reach, (&mut claimed, &mut finished)) }
+                // SAFETY: passed on to the caller, and the copy is mapped meanwhile.
+                let outcome = unsafe { self.read_window(ring, copy, cursor, &mut claimed) };
+                let is_lost = outcome.is_none() && !self.is_still_its_file(cursor, &claimed);
+                if is_lost { Some(Outcome::Replaced) } else { outcome }
+            });
+            let outcome = windowed.or_else(|| {
+                slots::with_ring(fd, |ring, cursor| {
+                    (is_fit && claimed.range.is_none()).then_some(())?;
+                    // SAFETY: passed on to the caller.
+                    unsafe { self.use_ring(ring, cursor, reach, (&mut claimed, &mut finished)) }
+                })
             });
             if outcome.is_some() {
                 claimed.end();
@@ -113,10 +122,10 @@ impl Transfer {
                 (_, false, true) => None,
             }
         };
-        let left = claimed.take().filter(|_| outcome.is_none());
-        if left.is_some() && !self.is_still_its_file(cursor, claimed) {
+        if outcome.is_none() && !self.is_still_its_file(cursor, claimed) {
             return Some(Outcome::Replaced);
         }
+        let left = claimed.take().filter(|_| outcome.is_none());
         if writes && moves_offset {
             // SAFETY: passed on to the caller.
             *finished = left.map(|(offset, len)| unsafe { self.finish_claimed(offset, len) });
@@ -131,7 +140,9 @@ impl Transfer {
     pub fn is_still_its_file(self, cursor: &Cursor, claimed: &Claim) -> bool {
         let is_it =
             |it: kernel::Statx| (Some(it.device()), it.inode) == (super::device(), cursor.inode);
-        !claimed.has_turn() || kernel::identify(self.stream.fd, c"").is_some_and(is_it)
+        !claimed.has_turn()
+            || claimed.range.is_none()
+            || kernel::identify(self.stream.fd, c"").is_some_and(is_it)
     }
 
     unsafe fn pass_on(self, ask_kernel: impl FnOnce() -> isize) -> isize {
@@ -154,7 +165,7 @@ impl Transfer {
     }
 
     /// How many bytes the call asks for. `None` if it asks for none, or the kernel would refuse it.
-    unsafe fn len(self) -> Option<usize> {
+    pub unsafe fn len(self) -> Option<usize> {
         const MAX_PARTS: usize = 1024;
         (self.parts.len() <= MAX_PARTS).then_some(())?;
         // SAFETY: passed on to the caller.

@@ -11,6 +11,7 @@ mod sameness;
 mod sealed;
 mod stdio;
 mod threads;
+mod windows;
 
 use weir_testkit::{Builder, Cluster, Running};
 

@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import platform
@@ -14,7 +15,9 @@ import sys
 import tempfile
 import threading
 import time
+import zlib
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 MIB = 1 << 20
 PAGE = 4096
@@ -680,3 +683,95 @@ def lock_again(path: str) -> None:
         ending()
         lock()
         assert is_held()
+
+
+def has_window() -> bool:
+    with open("/proc/self/maps") as maps:
+        return "memfd:weir-file" in maps.read()
+
+
+def peek(fd: int, offset: int, count: int) -> None:
+    assert os.pread(fd, count, offset) == pattern(offset, count)
+
+
+def scatter(fd: int, end: int) -> None:
+    """Reads here and there below `end`, until that goes through a window."""
+    dice = random.Random(end)
+    for _ in range(20_000):
+        peek(fd, dice.randrange(end - 99), 99)
+        if has_window():
+            return until_in_ring("syscr", lambda: peek(fd, dice.randrange(end - 99), 99))
+    raise AssertionError("no window was lent")
+
+
+def windowed(path: str, end: int = 4 * MIB) -> int:
+    scatter(fd := os.open(path, os.O_RDONLY), end)
+    return fd
+
+
+def wander(path: str, shared: int, seed: int) -> tuple[int, int]:
+    """Gives a sum of all that it has seen, and how many of its reads went past the kernel."""
+    dice, fd, size, seen = random.Random(seed), os.open(path, os.O_RDONLY), os.fstat(shared).st_size, 0
+    before, calls = kernel_calls("syscr"), 6000
+    for _ in range(calls):
+        offset = dice.choice([dice.randrange(size), size - dice.randrange(-99, 9000)])
+        count, kind = dice.choice([1, 100, 5000, 70_001]), dice.randrange(1000)
+        if kind < 500:
+            got = os.pread(shared, count, offset)
+        elif kind < 997:
+            if kind < 850:
+                os.lseek(fd, offset, os.SEEK_SET)
+            parts = [bytearray(7), bytearray(count)]
+            length = os.readv(fd, parts)
+            got = b"".join(parts)[:length]
+        elif kind == 997:
+            join(in_child(functools.partial(os.read, fd, 333)))
+            got = os.read(fd, count)
+        elif kind == 998:
+            os.dup2(other := os.open(path, os.O_RDONLY), fd)
+            os.close(other)
+            got = os.read(fd, count)
+        else:
+            got = refusal(lambda: os.pread(shared, 1, -1)).encode() + refusal(functools.partial(os.write, fd, b"x")).encode()
+        seen = zlib.crc32(got + b"%d" % os.lseek(fd, 0, os.SEEK_CUR), seen)
+    return seen, calls - (kernel_calls("syscr") - before)
+
+
+def wander_in_threads(path: str, seed: int) -> None:
+    shared = os.open(path, os.O_RDONLY)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.003, 0.003)
+    with ThreadPoolExecutor(3) as threads:
+        sums, spared = zip(*threads.map(lambda n: wander(path, shared, seed * 3 + n), range(3)))
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    print(*sums, "past the kernel" if sum(spared) > 1000 else "by the kernel")
+
+
+def read_backwards(path: str, skipped: int) -> None:
+    """Reads all but `skipped` bytes, which lie at 5 MiB, and ends without a `close`."""
+    fd, size = windowed(path), os.stat(path).st_size
+    for first, end in [(5 * MIB + skipped, size), (0, 5 * MIB)]:
+        for offset in reversed(range(first, end, 300)):
+            peek(fd, offset, min(300, end - offset))
+    os._exit(0)
+
+
+def change_beside_a_window(path: str) -> None:
+    fd = windowed(path)
+    os.pwrite(os.open(path, os.O_WRONLY), b"new", PAGE)
+    print(os.pread(fd, 3, PAGE))
+
+
+def lock_beside_a_window(path: str) -> None:
+    fd = windowed(path)
+    print("reading")
+    while not os.path.exists(os.environ["SCRATCH"] + "/changed"):
+        peek(fd, PAGE, 3)
+        time.sleep(0.001)
+    fcntl.flock(fd, fcntl.LOCK_SH)
+    print(os.pread(fd, 3, PAGE))
+
+
+def close_a_window(path: str) -> None:
+    os.close(windowed(path))
+    pause(str(has_window()))

@@ -17,7 +17,7 @@ fn write(cluster: &Cluster, path: &str, bytes: u64) {
 }
 
 /// How many a server holds.
-fn copies(cluster: &Cluster, node: usize) -> usize {
+pub fn copies(cluster: &Cluster, node: usize) -> usize {
     let descriptors = std::fs::read_dir(format!("/proc/{}/fd", cluster.pid(node))).unwrap();
     let targets = descriptors.flatten().filter_map(|it| std::fs::read_link(it.path()).ok());
     targets.filter(|it| it.to_string_lossy().contains("memfd:weir-file")).count()
@@ -137,6 +137,15 @@ fn copies_are_shared_take_an_eighth_of_memory_and_go_with_their_last_mapping() {
     assert!(last.succeeds().ends_with("right\n") && beyond.succeeds().ends_with("right\n"));
     wait_until("the copy has gone", || copies(&cluster, 0) == 0);
     drop(hold("b.fixed", "True"));
+}
+
+#[test]
+fn a_step_that_maps_more_than_that_in_turn_has_a_copy_of_each() {
+    let cluster = builder().memory("256MiB").start();
+    python(&cluster, 0, "w", "for n in range(6): write(f'{n}.fixed', 9 * MIB + n)").succeeds();
+    let program = "for n in [*range(6), 0, 3, 1]:
+    with mapped(f'{n}.fixed') as pages: assert is_sealed(pages) and pages[:] == content(9 * MIB + n), n";
+    python(&cluster, 0, "r", program).succeeds();
 }
 
 #[test]

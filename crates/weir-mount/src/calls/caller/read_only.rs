@@ -2,17 +2,17 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::Entry;
+use weir_core::{Entry, Name};
 
 use crate::calls::call::Call;
 use crate::calls::caller::whereabouts;
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
 
-pub(crate) fn is_read_only(call: &Call, named: &NamedFile) -> bool {
+pub(crate) fn is_read_only(call: &Call, path: &Name) -> bool {
     let pipeline = call.fs.node.pipeline();
     pipeline.files.iter().any(|rule| rule.read_only)
-        && pipeline.file_rule(&named.path()).is_some_and(|rule| {
+        && pipeline.file_rule(path).is_some_and(|rule| {
             rule.read_only
                 && call.is_step(|step| rule.is_reader(step) && rule.writer.as_deref() != Some(step))
         })
@@ -20,7 +20,7 @@ pub(crate) fn is_read_only(call: &Call, named: &NamedFile) -> bool {
 
 /// Comes before a file is opened for writing, or resized by its name.
 pub(crate) async fn refuse_change(call: &Call, named: &NamedFile) -> Result<()> {
-    match is_read_only(call, named) || has_mapped(call, named).await? {
+    match is_read_only(call, &named.path()) || has_mapped(call, named).await? {
         true => Err(Why::ReadOnlyInput.at(&named.path())),
         false => Ok(()),
     }

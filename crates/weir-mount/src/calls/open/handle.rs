@@ -257,6 +257,7 @@ impl Opening<'_> {
             broke: OnceLock::new(),
             is_direct: true,
             suits_a_ring: true,
+            requests: 0.into(),
             followed_at: None,
             guards: short::guards(call, id, size),
             ring_slot: Default::default(),

@@ -37,7 +37,7 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
         }
     };
     if !read.is_probe {
-        reader.ring_slot.close_unless_log();
+        reader.ring_slot.close_outlet();
     }
     let bytes = async {
         if let Some(why) = read.repeated_error(&reader) {

@@ -59,7 +59,7 @@ pub(crate) fn read_direct(
     answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
 ) {
     if !read.is_probe {
-        reader.ring_slot.close_unless_log();
+        reader.ring_slot.close_outlet();
     }
     // Whichever takes the answer first, the bytes or a signal, gives it.
     let pending = Arc::new(Mutex::new((Some(answer), None::<Arc<Waiters>>)));
