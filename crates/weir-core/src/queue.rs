@@ -181,6 +181,9 @@ pub enum QueueQuery {
     WasAttempt(Arc<str>, Attempt),
     /// Answered at once with [`Outcome::Workers`](crate::Outcome::Workers).
     Workers(Arc<str>),
+    /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) until the ranks of `head` have come so far, and
+    /// with the cause once they cannot.
+    Ranks { head: TaskId, asker: TaskId, awaited: crate::Milestone },
 }
 
 /// What a worker is to do.

@@ -629,6 +629,8 @@ pub enum RootOp {
     Slow(Incarnation, Option<crate::Slowness>),
     /// An operator's command that runs inside a task. It is refused once that task is fenced.
     For(TaskId, Box<RootOp>),
+    /// Concerns the ranks of this task.
+    Ranks(TaskId, crate::RankOp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -818,6 +820,7 @@ pub enum Outcome {
     /// Each with its node and its slots.
     Workers(Vec<(crate::NodeId, u32)>),
     Scans(Box<crate::ScanPage>),
+    Harvest(Box<crate::Harvest>),
 }
 
 /// When a lock was granted, in versions of its shard.

@@ -4,10 +4,12 @@ use std::io::IoSlice;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use weir_core::{Fate, GenId, Shape};
+use weir_data_logic::message::{FRAME_BYTES, MAX_FILE_BYTES};
 use weir_data_logic::{Gather, ReadAhead, Request, Supply};
 use weir_store::{MAX_CALL_BYTES, Slices};
 
@@ -241,6 +243,33 @@ impl Reading {
         };
         let written_end = ask(0).await?.extent_bytes;
         Ok(ask(written_end).await?.hole_end)
+    }
+
+    /// What a growing file's home has there now. It gives fewer bytes only at the file's present end.
+    pub async fn read_at_home(&self, offset: u64, len: usize) -> Result<Vec<u8>, ReadError> {
+        let (files, id) = (&self.0.file.files, self.0.file.id);
+        let frame = async |start: usize| {
+            let (at, len) = (offset.saturating_add(start as u64), FRAME_BYTES.min(len - start));
+            let at = at.min(MAX_FILE_BYTES);
+            let reply = ask(files, id.home.node(), id, at, len as u32).await;
+            let mut bytes = reply.remains().ok_or(ReadError::Lost)?.bytes;
+            if bytes.len() < len {
+                // A hole at the end is not among the bytes.
+                let left = self.size_at_home().await?.saturating_sub(at);
+                let reply = ask(files, id.home.node(), id, at, len as u32).await;
+                bytes = reply.remains().ok_or(ReadError::Lost)?.bytes;
+                bytes.resize(left.min(len as u64) as usize, 0);
+            }
+            Ok::<_, ReadError>((bytes.len() == len, bytes))
+        };
+        let mut all = Vec::new();
+        for (is_full, bytes) in try_join_all((0..len).step_by(FRAME_BYTES).map(frame)).await? {
+            all.extend(bytes);
+            if !is_full {
+                break;
+            }
+        }
+        Ok(all)
     }
 
     /// Where the hole at `offset` ends. That is `offset` if no holder tells at once.

@@ -119,6 +119,9 @@ pub enum Why {
     OfOtherStep,
     #[error("another task is writing it, and a task of `weir work` must write its files alone")]
     OfAttempt,
+    /// It can be read from its home meanwhile.
+    #[error("its task writes it on another node, or outside its ranks")]
+    OfKin(weir_core::GenId),
     #[error(
         "bytes of a streamed file are final once written; \
          with `stream = false` a program may go back and rewrite them"
@@ -190,9 +193,11 @@ impl Why {
             | Self::Refused(Refusal::CatalogFull | Refusal::CrossShard | Refusal::Invalid(_)) => {
                 Harm::None
             }
-            Self::Busy | Self::OfOtherStep | Self::OfAttempt | Self::Refused(Refusal::Changed) => {
-                Harm::Rival
-            }
+            Self::Busy
+            | Self::OfOtherStep
+            | Self::OfAttempt
+            | Self::OfKin(_)
+            | Self::Refused(Refusal::Changed) => Harm::Rival,
             Self::Linked
             | Self::Rewrite
             | Self::Complete
@@ -237,7 +242,7 @@ impl Why {
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
-            Self::Busy | Self::OfOtherStep | Self::OfAttempt => libc::EBUSY,
+            Self::Busy | Self::OfOtherStep | Self::OfAttempt | Self::OfKin(_) => libc::EBUSY,
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::ReadOnlyInput => libc::EACCES,
             Self::TooBig => libc::EFBIG,

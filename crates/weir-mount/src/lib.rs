@@ -36,6 +36,7 @@ mod waits;
 mod weak_collections;
 
 pub use calls::xattr::CALLERS_PID;
+pub use commands::branch::{Branch, Rank};
 pub use commands::mount::{Mount, StepTotals};
 pub use commands::parts::TaskEnd;
 pub use commands::run::Task;

@@ -158,6 +158,7 @@ impl Node {
         catalog.spawn(node.clone().drive(clock::Alarm::on(&catalog.runtime)?));
         node.spawn(node.clone().report_progress());
         node.spawn(node.clone().seek_relief());
+        node.spawn(node.clone().see_branches_off());
         node.spawn(node.clone().admit_by_scan());
         std::sync::LazyLock::force(&crate::save::BEGAN_NS);
         node.start_overflow();

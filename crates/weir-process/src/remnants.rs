@@ -30,7 +30,7 @@ pub fn slurm_step(variable: impl Fn(&str) -> Option<String>) -> Option<String> {
     Some(format!("{}.{}", variable("SLURM_JOB_ID")?, variable("SLURM_STEP_ID").unwrap_or_default()))
 }
 
-/// `weir run` gives its command this variable, with [`launch_mark`]. Open MPI passes the variables with its
+/// `weir run` gives its command this variable, whose third field is its [`launch_mark`]. Open MPI passes the variables with its
 /// prefix on to the ranks, and other launchers pass all.
 pub const LAUNCH_VARIABLE: &str = "OMPI_WEIR_TASK";
 /// The programs that start MPI's ranks on other hosts.
@@ -60,8 +60,9 @@ fn launcher_of(pid: u32) -> Option<&'static str> {
     // A rank that was started over ssh knows of no job.
     let own = launch_mark(variable);
     if is_rank
-        && variable(LAUNCH_VARIABLE)
-            .is_some_and(|tasks| own == tasks || own == launch_mark(|_| None))
+        && variable(LAUNCH_VARIABLE).is_some_and(|tasks| {
+            tasks.splitn(3, ':').last() == Some(&own) || own == launch_mark(|_| None)
+        })
     {
         return Some("mpirun");
     }
@@ -149,7 +150,7 @@ impl Remnants {
         if let Some(launcher) = launcher_of(pid) {
             tracing::warn!(
                 "process {pid} is refused: a task started it with {launcher}, so it is in no step; \
-                 put {launcher} first: {launcher} … weir run --step NAME -- CMD"
+                 write {launcher} … weir run --join -- CMD"
             );
             return true;
         }

@@ -30,7 +30,7 @@ pub enum Duty {
     Log,
     /// The log has refused that. Fail its files, and log a failure if the log still awaits one.
     Retract,
-    /// Commit an attempt's sealed files, and log that.
+    /// Commit an attempt's sealed files, wait for those of any ranks, and log that.
     Commit,
     /// Let go of what was held until its end.
     Tidy,
@@ -67,6 +67,8 @@ pub struct Evidence {
     pub lacks_an_output: bool,
     /// Some of its outputs have yet to commit, and do not wait for its success.
     pub is_provisional: bool,
+    /// It has ranks, whose outputs do.
+    pub has_ranks: bool,
 }
 
 /// What kind of task it is.
@@ -75,7 +77,7 @@ pub enum Breed {
     /// It has no `--task`, so no repeat fences it.
     Unnamed,
     Named,
-    /// An attempt of `weir work`, whose outputs commit only after its success.
+    /// An attempt of `weir work`, or the ranks of a task on one node. Its outputs commit only after its success.
     Attempt,
 }
 
@@ -121,6 +123,10 @@ impl Life {
         !self.is_well || self.breed != Breed::Unnamed
     }
 
+    fn has_sealed(&self) -> bool {
+        self.breed == Breed::Attempt || self.evidence.has_ranks
+    }
+
     /// Follows the present duty.
     pub fn advance(&mut self, upshot: Upshot) {
         let Some(done) = self.duty else { return };
@@ -149,7 +155,7 @@ impl Life {
             Shut if !self.is_well => Undo,
             Weigh | Protect | Shut | Undo => Log,
             Log if upshot == Upshot::Failed => Retract,
-            Log if self.is_well && self.breed == Breed::Attempt => Commit,
+            Log if self.is_well && self.has_sealed() => Commit,
             Log | Retract | Commit => Tidy,
             // Whoever is told of a success may count on the room.
             Tidy if self.is_well && !self.is_provisional() => Free,
@@ -173,10 +179,16 @@ mod tests {
     fn all_ways(life: Life, past: Past, ways: &mut Vec<Past>) {
         let Some(duty) = life.duty() else { return ways.push(past) };
         assert!(past.len() < 20, "it goes in a circle: {past:?}");
-        let weighed = (0..16).map(|bits: u8| {
-            let [has_inputs, has_result, lacks_an_output, is_provisional] =
-                [1, 2, 4, 8].map(|it| bits & it > 0);
-            Upshot::Weighed(Evidence { has_inputs, has_result, lacks_an_output, is_provisional })
+        let weighed = (0..32).map(|bits: u8| {
+            let [has_inputs, has_result, lacks_an_output, is_provisional, has_ranks] =
+                [1, 2, 4, 8, 16].map(|it| bits & it > 0);
+            Upshot::Weighed(Evidence {
+                has_inputs,
+                has_result,
+                lacks_an_output,
+                is_provisional,
+                has_ranks,
+            })
         });
         let good = match duty {
             Duty::KeepInputs => vec![Upshot::Done, Upshot::Needless],
@@ -216,7 +228,7 @@ mod tests {
                     Duty::Free => {
                         is_unfailed
                             && has(Duty::Log)
-                            && has(Duty::Commit) == (life.breed == Breed::Attempt)
+                            && has(Duty::Commit) == life.has_sealed()
                             && has(Duty::Settle) == life.is_provisional()
                     }
                     _ => true,

@@ -68,6 +68,8 @@ enum Command {
     Work(work::Args),
     /// Inside a task, say what it will read, to have that brought to its node as it is written
     WillRead(run::WillReadArgs),
+    /// Print the hosts that are up, with commas between them, as mpirun and srun take them
+    Hosts(commands::hosts::Args),
     /// Show the nodes, the files, the steps and what is stalled
     Status(status::Args),
     /// Save the committed files, then stop and unmount every node
@@ -168,6 +170,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Bench(args) => weir_bench::bench(args, &std::env::current_exe()?),
         Command::Up(args) => client(up::run(dir, args)),
         Command::Status(args) => client(status::run(dir, args)),
+        Command::Hosts(args) => client(commands::hosts::run(dir, args)),
         Command::Down(args) => client(down::run(dir, args)),
         Command::Check(args) => client(async { check::run(dir, args) }),
         Command::Ls(args) => client(ls::run(dir, args)),

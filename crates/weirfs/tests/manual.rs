@@ -88,6 +88,11 @@ fn the_recipe_for_parts_works() {
 }
 
 #[test]
+fn the_page_on_ranks_works() {
+    follow(&read("docs/ranks.md"));
+}
+
+#[test]
 fn the_recipe_for_dask_works() {
     follow_recipe("Dask");
 }

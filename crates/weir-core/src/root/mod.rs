@@ -1,5 +1,6 @@
 //! The root group's state: who is a member, the shard map, the rules and the steps.
 
+mod families;
 mod invariants;
 mod leases;
 mod level;
@@ -39,6 +40,8 @@ pub(crate) struct Root {
     pub marks: marks::Marks,
     #[serde(default, deserialize_with = "crate::added")]
     queues: queues::Queues,
+    #[serde(default, deserialize_with = "crate::added")]
+    families: families::Families,
 }
 
 impl Serialize for Root {
@@ -67,6 +70,9 @@ impl Root {
             RootOp::For(_, op) => *op,
             op => op,
         };
+        if let Some(answer) = self.apply_to_family(&mut op, output) {
+            return answer.inspect(|_| self.follow_event(queues::Event::Other, output));
+        }
         let event = self.admit(&mut op)?;
         let slot = match &op {
             RootOp::Queue(step, QueueOp::Resume(task)) => {
@@ -85,6 +91,7 @@ impl Root {
             RootOp::For(..) => {
                 return Err(Refusal::Invalid("a command can run in only one task".into()));
             }
+            RootOp::Ranks(..) => {}
             RootOp::Apply { rules } => self.apply_rules(rules, output)?,
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);
@@ -108,7 +115,8 @@ impl Root {
                 };
                 let is_new_id = launch.as_ref().is_some_and(|it| self.steps.is_new_id(&step, it));
                 let is_repeat = launch.as_ref().is_some_and(|it| self.steps.has_success(&step, it));
-                let earlier = launch.as_ref().map(|it| self.steps.earlier(it)).unwrap_or_default();
+                let mut earlier =
+                    launch.as_ref().map(|it| self.steps.earlier(it)).unwrap_or_default();
                 for &earlier in &earlier {
                     self.fence(
                         earlier,
@@ -116,6 +124,7 @@ impl Root {
                         output,
                     );
                 }
+                earlier.extend(launch.iter().flat_map(|it| self.earlier_branches(it)));
                 let has_succeeded = self.roster.succeeded_at.contains_key(&step);
                 let begins_round = launch.as_ref().is_some_and(|launch| {
                     launch.claim.is_none()
@@ -185,7 +194,8 @@ impl Root {
                     }
                 }
                 let read = std::mem::take(&mut ending.read);
-                let has_sealed = ending.attempt.as_ref().is_some_and(|it| !it.sealed.is_empty());
+                let has_sealed = succeeded && self.succeed_with_ranks(task, &ending)
+                    || ending.attempt.as_ref().is_some_and(|it| !it.sealed.is_empty());
                 let awaits_commits =
                     has_sealed && !ending.is_provisional && self.roster.level >= Level::SETTLED;
                 ending.is_provisional |= awaits_commits;
@@ -451,6 +461,8 @@ impl Root {
         self.lose_workers(&member, output);
         self.set_slow(member.incarnation.node(), None, output);
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
+        self.lose_branches(&member, output);
+        self.follow_families(output);
         self.change(Change::Member(member), output);
         self.raise_level(output);
         let lost = self.roster.fenced.keys().filter(|task| self.roster.is_retired(task.node));

@@ -323,6 +323,17 @@ impl Steps {
         self.lost.get(&step_key(step)).map(|task| task.node)
     }
 
+    /// See [`Self::last_lost`].
+    pub fn note_lost(&mut self, step: &str, task: TaskId) {
+        self.lost.insert(step_key(step), task);
+    }
+
+    /// The step, the number and the launch of a task that runs.
+    pub fn launch_of(&self, task: TaskId) -> Option<(&Arc<str>, u64, &Launch)> {
+        let (number, launch) = self.launches.get(&task)?;
+        Some((self.running.get(&task)?, *number, launch))
+    }
+
     pub fn is_running(&self, task: TaskId) -> bool {
         self.running.contains_key(&task)
     }

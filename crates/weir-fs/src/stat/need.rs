@@ -35,6 +35,12 @@ pub fn is_writing_step(
     }
 }
 
+/// Whether the caller's own task is writing it, perhaps in a rank on another node.
+pub fn is_own_tasks(call: &impl Caller, file: &Generation) -> bool {
+    file.state == State::Growing
+        && call.identity().attempt.is_some_and(|own| file.author == Some(Author::Task(own)))
+}
+
 pub fn is_named_in_poll(call: &impl Caller, rule: Option<&FileRule>) -> bool {
     rule.is_some_and(|rule| call.is_step(|step| rule.is_polled_by(step)))
 }
@@ -48,9 +54,10 @@ pub async fn size_need(
     let follows = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
     if call.ignores_size(unfinished.state != State::Growing).await {
         Need::Nothing
-    } else if (polls(call, unfinished, rule) || is_declared && follows)
-        && !call.is_archiver().await
-        && !may_be_tarfile(call, unfinished, rule).await
+    } else if is_own_tasks(call, unfinished)
+        || (polls(call, unfinished, rule) || is_declared && follows)
+            && !call.is_archiver().await
+            && !may_be_tarfile(call, unfinished, rule).await
     {
         Need::SoFar
     } else {

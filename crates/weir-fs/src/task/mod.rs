@@ -3,6 +3,7 @@
 mod earlier;
 mod freeing;
 mod identity;
+mod ranks;
 mod spared;
 
 pub use earlier::Earlier;

@@ -7,11 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
-use weir_core::{DirId, DirView, Entry, LockSpan, Name, Outcome, Request, ShardOp, Topic};
+use weir_core::{DirId, DirView, Entry, Kind, LockSpan, Name, Outcome, Request, ShardOp, Topic};
 use weir_fs::Identity;
 use weir_fs::inputs::parts;
 use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
+use weir_rules::FileRule;
 use weir_tasks::Terms;
 
 use crate::error::{Error, Result, Why};
@@ -215,6 +216,9 @@ impl Call {
     ) -> Result<R> {
         let (node, task) = (&self.fs.node, &self.process().task);
         self.admit(path).await?;
+        if task.has_kin() && !self.is_others_input(dir, path) {
+            task.views.doubt(dir);
+        }
         self.sync(dir, path).await?;
         let look = move |view: &DirView| (look(view), view.info().crossed_at);
         let (seen, crossed_at) = match node.try_look(dir, &look) {
@@ -225,6 +229,20 @@ impl Call {
             Box::pin(self.sync_now(Vec::new(), path)).await?;
         }
         Ok(seen)
+    }
+
+    /// Whether `path` is another step's file, or a folder in `dir` on the way to one. Ranks tell each other of
+    /// any other change outside weir, and must then find it.
+    fn is_others_input(&self, dir: DirId, path: &Name) -> bool {
+        let pipeline = self.fs.node.pipeline();
+        let is_others =
+            |it: &&FileRule| it.writer.as_ref().is_some_and(|by| !self.is_step(|own| own == by));
+        let is_folder = |view: &DirView| {
+            view.get(path.split().1).is_some_and(|it| matches!(it.kind, Kind::Dir(_)))
+        };
+        pipeline.file_rule(path).filter(is_others).is_some()
+            || pipeline.files.iter().filter(is_others).any(|it| it.path.can_match_below(path))
+                && self.fs.node.try_look(dir, is_folder) == Some(true)
     }
 
     async fn sync(&self, dir: DirId, path: &Name) -> Result<()> {

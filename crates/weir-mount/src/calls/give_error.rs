@@ -24,7 +24,7 @@ pub(crate) fn report_read(fs: &Fs, tid: u32, error: &Error) -> i32 {
 
 pub(crate) fn report_open(fs: &Fs, tid: u32, access: Access, error: &Error) -> i32 {
     let harm = error.why.harm();
-    if harm != Harm::Rival {
+    if harm != Harm::Rival || fs.callers.process(tid).task.has_kin() {
         return give(fs, tid, error, harm);
     }
     let task = &fs.callers.process(tid).task;
@@ -82,7 +82,9 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         Harm::Rival | Harm::LostChange => process.task.step.is_some(),
         Harm::LostInput => true,
     };
-    if fails && !fs.policy(&process.task).handles_errors {
+    // Another rank must not commit a file that lacks this one's part.
+    let is_lost_part = harm == Harm::Rival && process.task.has_kin();
+    if fails && (is_lost_part || !fs.policy(&process.task).handles_errors) {
         process.task.failed_input.get_or_init(|| path.clone());
         process.task.fail(&format!("was given an error for {path} ({error})"));
     }

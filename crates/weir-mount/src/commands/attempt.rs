@@ -145,7 +145,7 @@ impl<'t> Outputs<'t> {
     }
 
     /// For a task whose success is logged. An error is the cause for which that does not stand.
-    pub async fn commit(&self) -> Result<(), String> {
+    pub async fn commit(&self, has_kin: bool) -> Result<(), String> {
         self.work.decide(Ok(()));
         join_all(self.files.iter().map(|growing| growing.ended())).await;
         let lost = "its node was lost after its success was logged, so others commit its outputs";
@@ -155,7 +155,7 @@ impl<'t> Outputs<'t> {
         let mut named = self.files.iter().filter(|growing| !growing.is_deleted());
         let is_any_whole = named.clone().any(|it| it.failure().is_none());
         let failed = named.find_map(|it| Some(format!("{}: {}", it.named.path(), it.failure()?)));
-        if !self.work.sealed.borrow().is_empty() {
+        if !self.work.sealed.borrow().is_empty() || has_kin {
             let committed = QueueOp::committed(self.work.task, failed.clone(), is_any_whole);
             self.fs.node.tell_queue(&self.work.step, committed).await.map_err(|_| lost)?;
         }

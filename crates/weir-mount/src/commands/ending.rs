@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::{OptionFuture, join_all};
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::sync::OwnedMutexGuard;
-use weir_core::{Ending, GenId, Name, QueueOp, Refusal, Request, RootOp, ShardOp};
+use weir_core::{
+    Ending, GenId, Harvest, Milestone, Name, QueueOp, Refusal, Request, RootOp, ShardOp,
+};
 use weir_fs::Host as _;
 use weir_node::awaiting::WANTED_FOR;
 use weir_process::descriptors::is_standard_error;
@@ -20,7 +22,7 @@ use crate::commands::outcome::{
 };
 use crate::commands::parts::{Parts, TaskEnd};
 use crate::commands::redirected::{Held, Redirected, date_dirs};
-use crate::commands::{fence, retry};
+use crate::commands::{fence, harvest, retry};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::run::First;
@@ -54,6 +56,8 @@ struct Found {
     /// What it has read through, of the files that are kept until then.
     read: Vec<GenId>,
     side_inputs: Vec<Name>,
+    /// Of all its ranks, if it is a head. A branch has its own here.
+    harvest: Option<Harvest>,
     held: Option<Held>,
     refusal: Option<Refusal>,
     /// Why a provisional success does not stand.
@@ -117,6 +121,15 @@ impl End {
         let (task, exited_well) = (&self.task, self.end == TaskEnd::Exited(0));
         let is_well = || exited_well && state.failure().is_none();
         state.gate.outlast_abandoned().await;
+        if run.kin.head.is_none() && run.kin.shut() && is_well() {
+            match fs.node.close_ranks(run.task).await {
+                Ok(harvest) => {
+                    harvest::take_over(fs, state, self.found.harvest.insert(harvest)).await
+                }
+                Err(Refusal::Invalid(cause)) => state.fail(&cause),
+                Err(refusal) => state.fail(&format!("was counted as lost: {refusal}")),
+            }
+        }
         if exited_well {
             self.await_closes().await;
             state.stale.take_any().inspect(|stale| state.fail(&stale.mishap()));
@@ -126,7 +139,9 @@ impl End {
         }
         if is_well() {
             drop(task.while_member(check_commits(fs, state).map(Ok)).await);
-            drop(task.while_member(retry::check_mended(fs, state, &run.step).map(Ok)).await);
+            if run.kin.head.is_none() {
+                drop(task.while_member(retry::check_mended(fs, state, &run.step).map(Ok)).await);
+            }
             self.outrun_stop();
         }
         if is_well()
@@ -136,7 +151,9 @@ impl End {
         }
         drop(task.while_member(date_dirs(fs, state, printed.as_ref()).map(Ok)).await);
         let marked = handed_marks::pass_on(fs, state, *pid, printed.as_ref());
-        if let Err(refusal) = task.while_member(marked).await {
+        if run.kin.head.is_none()
+            && let Err(refusal) = task.while_member(marked).await
+        {
             state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
         }
         let redirected = Redirected::of(fs, state);
@@ -187,6 +204,15 @@ impl End {
         }
         let written = Vec::from_iter(found.files.iter().map(|it| it.named.path()));
         found.side_inputs = run.side_inputs.choose(&fs.node.pipeline(), &found.read, &written);
+        if let Some(harvest) = found.harvest.as_ref().filter(|_| is_well) {
+            found.read = harvest::merged(&found.read, &harvest.read);
+            found.side_inputs = harvest::merged(&found.side_inputs, &harvest.side_inputs);
+            if let Err(refusal) =
+                self.task.while_member(harvest::share_out(fs, state, harvest)).await
+            {
+                state.fail(&format!("could not have its ranks' outputs noted: {refusal}"));
+            }
+        }
         if let Some((id, &version)) = run.id.clone().zip(run.version_at_id.get())
             && self.end == TaskEnd::Exited(0)
             && !found.side_inputs.is_empty()
@@ -201,14 +227,34 @@ impl End {
         found.redirected.log_sharing(fs, state).await;
         found.unfinished.append(&mut found.redirected.own);
         let has_inputs = !found.read.is_empty();
-        let lacks_an_output = !state.failed_borrowed().is_empty() || state.missing.has_any();
-        let has_result = has_inputs && self.has_result().await;
+        let (is_branch, has_ranks) = (run.kin.head.is_some(), found.harvest.is_some());
+        let lacks_an_output = !state.failed_borrowed().is_empty()
+            || state.missing.has_any()
+            || found.harvest.as_ref().is_some_and(|it| it.lacks_an_output);
+        let has_result = found.harvest.as_ref().is_some_and(|it| it.has_result)
+            || (has_inputs || is_branch) && self.has_result().await;
         let redirected = std::mem::take(&mut self.found.redirected);
         if has_result {
             self.found.held = redirected.sync(&self.task.fs).await;
         }
         let is_provisional = !self.found.unfinished.is_empty();
-        Upshot::Weighed(Evidence { has_inputs, has_result, lacks_an_output, is_provisional })
+        if is_branch {
+            // Only its head frees anything. That cannot wait for files which the branch has only borrowed.
+            let lacks_an_output = lacks_an_output || is_provisional || self.found.held.is_some();
+            let Found { read, side_inputs, .. } = &mut self.found;
+            let (read, side_inputs) = (std::mem::take(read), std::mem::take(side_inputs));
+            let harvest =
+                Harvest { read, side_inputs, has_result, lacks_an_output, ..Harvest::default() };
+            self.found.harvest = Some(harvest);
+            return Upshot::Done;
+        }
+        Upshot::Weighed(Evidence {
+            has_inputs,
+            has_result,
+            lacks_an_output,
+            is_provisional,
+            has_ranks,
+        })
     }
 
     /// See [`Evidence::has_result`]. Its success comes to depend on a file of its shell's that is all it has.
@@ -250,7 +296,13 @@ impl End {
         let (Parts { fs, state, run, .. }, found) = (&*self.task, &self.found);
         let is_late = run.has_succeeded.load(Relaxed);
         let ended = if is_late { &found.unfinished[..] } else { &[] };
-        drop(self.task.while_member(outlast_inputs(fs, state, &found.read, ended).map(Ok)).await);
+        let mut sealed = harvest::sealed_by(state);
+        sealed.extend(found.harvest.iter().flat_map(|it| it.sealed.iter().cloned()));
+        drop(
+            self.task
+                .while_member(outlast_inputs(fs, state, &found.read, ended, sealed).map(Ok))
+                .await,
+        );
         upshot(is_late || state.failure().is_none())
     }
 
@@ -281,6 +333,14 @@ impl End {
         if self.is_logged.as_deref() == Some(&true) {
             self.found.report.cause = failure();
             return Upshot::Done;
+        }
+        if let Some(head) = task.run.kin.head.filter(|_| is_well) {
+            let harvest = self.found.harvest.take().unwrap_or_default();
+            self.found.refusal = match harvest::complete(&task.fs, &task.state, harvest).await {
+                Ok(harvest) => task.fs.node.seal_branch(head, task.run.task, harvest).await.err(),
+                Err(refusal) => Some(refusal),
+            };
+            return upshot(self.found.refusal.is_none());
         }
         // The log forgets a task's launch at its end.
         drop(task.feeding.lock().await);
@@ -318,8 +378,24 @@ impl End {
     }
 
     async fn commit(&mut self) -> Upshot {
-        let committed = OptionFuture::from(self.outputs().as_ref().map(Outputs::commit)).await;
-        self.found.report.cause = committed.and_then(Result::err);
+        let Parts { fs, state, run, .. } = &*self.task;
+        state.work().inspect(|work| work.decide(Ok(())));
+        // The root group forgets how its ranks have fared once the head has spoken.
+        let of_ranks = self
+            .found
+            .harvest
+            .as_ref()
+            .map(|_| fs.node.await_ranks(run.task, run.task, Milestone::Committed));
+        let of_ranks =
+            OptionFuture::from(of_ranks).await.and_then(Result::err).map(|it| it.to_string());
+        let own = match self.outputs() {
+            Some(outputs) => outputs.commit(state.has_kin()).await.err(),
+            None => {
+                let told = fs.node.tell_queue(&run.step, QueueOp::Committed(run.task, None)).await;
+                told.err().map(|it| it.to_string())
+            }
+        };
+        self.found.report.cause = own.or(of_ranks);
         upshot(self.found.report.cause.is_none())
     }
 
@@ -345,6 +421,10 @@ impl End {
             fs.runtime.spawn(async move { state.remade.end_holds(&node).await });
         } else {
             self.fail_lent("was not counted as a success");
+            // Only a repeat with an id waits for the ranks of its earlier run.
+            if state.has_kin() && run.kin.head.is_none() && run.id.is_none() {
+                drop(fs.node.await_ranks(run.task, run.task, Milestone::Over).await);
+            }
             let advice = retry::advice(fs, state, &run.step).map(Ok);
             self.found.report.advice = self.task.while_member(advice).await.ok().flatten();
         }

@@ -2,9 +2,11 @@
 
 pub mod attempt;
 mod blocked;
+pub mod branch;
 mod ending;
 mod fence;
 mod for_task;
+mod harvest;
 pub mod mount;
 mod outcome;
 pub mod parts;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp};
+use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp, Sealed};
 use weir_tasks::by_dir;
 
 use crate::commands::parts::Parts;
@@ -70,17 +70,16 @@ pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
 
 /// Comes before a success that frees what the task has `read`. If some of that is on a disk, its outputs go
 /// there too, or a power cut in the next minute would leave neither. The `ended` ones include those that its
-/// shell has opened.
+/// shell has opened, and the `sealed` ones those of its ranks.
 pub(super) async fn outlast_inputs(
     fs: &Fs,
     state: &TaskState,
     read: &[GenId],
     ended: &[Arc<GrowingFile>],
+    sealed: Vec<Sealed>,
 ) {
     let mut committed = state.made.names.lock().files.clone();
     committed.extend(ended.iter().map(|it| it.id));
-    let sealed = state.work().map(|it| Vec::from_iter(it.sealed.borrow().values().cloned()));
-    let sealed = sealed.unwrap_or_default();
     if !(committed.is_empty() && sealed.is_empty()) && fs.node.is_any_on_disk(read.into()).await {
         fs.node.sync_outputs(Vec::from_iter(committed), sealed).await;
     }

@@ -57,7 +57,10 @@ pub(super) async fn keep_time(fs: Weak<Fs>, rings: Arc<Rings>) {
 async fn sample(fs: &Fs, rings: &Rings) {
     let pipeline = fs.node.pipeline();
     let mut limited = Vec::from_iter(fs.callers.tasks.iter().filter_map(|task| {
-        let run = task.run.as_ref().filter(|run| run.has_programs.load(Relaxed))?;
+        let run = task
+            .run
+            .as_ref()
+            .filter(|run| run.has_programs.load(Relaxed) && run.kin.counts_time())?;
         Some(((task.key, *task.key()), run.clone(), pipeline.steps.get(&*run.step)?.time_limit?))
     }));
     if limited.is_empty() {

@@ -36,6 +36,14 @@ fn is_open(reached: &Option<Arc<AtomicU64>>) -> bool {
 }
 
 impl Source {
+    /// What its opens up to `latest` have given an output.
+    fn made_from(&self, (until, path): &(Name, Name), latest: u64) -> Option<MadeFrom> {
+        let in_time = self.opens.iter().filter(|(opened_at, _)| *opened_at <= latest);
+        let bytes = in_time.map(|(_, reached)| reach(reached)).max()?;
+        let whole = MadeFrom::new(until, path, self.version);
+        Some(if bytes == u64::MAX { whole } else { whole.up_to(bytes) })
+    }
+
     /// Keeps what its handles go on to read apart from what they have read so far. False if none can read on.
     fn split(&mut self, now: u64) -> bool {
         let mut later = Vec::new();
@@ -200,6 +208,15 @@ impl Sources {
             .collect()
     }
 
+    /// All, each with the path that it is kept until.
+    pub fn all(&self) -> Vec<(Name, GenId, MadeFrom)> {
+        let known = self.known();
+        let describe = |(key, source): (&(Name, Name), &Source)| {
+            Some((key.0.clone(), source.version, source.made_from(key, known.clock)?))
+        };
+        known.halves.iter().flatten().filter_map(describe).collect()
+    }
+
     /// Those that are kept until a commit at `path`, and the path of the first. If the output has been
     /// closed, its inode is given, and these are only those that were opened before that.
     pub fn inputs_of(&self, path: &Name, closed: Option<u64>) -> (Vec<MadeFrom>, Option<Name>) {
@@ -208,12 +225,10 @@ impl Sources {
         let latest = closed.map_or(*clock, closed_at);
         let inputs = known.kept_until(path);
         let mut first = None;
-        let made_from = |((until, path), source): (&(Name, Name), &Source)| {
-            let in_time = source.opens.iter().filter(|(opened_at, _)| *opened_at <= latest);
-            let bytes = in_time.map(|(_, reached)| reach(reached)).max()?;
-            first.get_or_insert_with(|| path.clone());
-            let whole = MadeFrom::new(until, path, source.version);
-            Some(if bytes == u64::MAX { whole } else { whole.up_to(bytes) })
+        let made_from = |(key, source): (&(Name, Name), &Source)| {
+            source
+                .made_from(key, latest)
+                .inspect(|_| _ = first.get_or_insert_with(|| key.1.clone()))
         };
         (inputs.filter_map(made_from).collect(), first)
     }

@@ -7,6 +7,7 @@ pub mod brought;
 pub mod directories;
 pub mod gate;
 pub mod input_links;
+pub mod kin;
 pub mod links;
 pub mod locks;
 pub mod made;

@@ -14,6 +14,7 @@ use weir_node::{Gatherer, Node};
 use weir_rules::{FileRule, Keep};
 use weir_tasks::Ending;
 
+use crate::tasks::kin::Kin;
 use crate::tasks::side_inputs::SideInputs;
 use crate::tasks::timing::{ScanNews, Timing};
 use crate::tasks::withheld::Withheld;
@@ -57,6 +58,7 @@ pub(crate) struct Run {
     pub spared: Option<Spared>,
     pub gatherer: Gatherer,
     pub timing: Arc<Timing>,
+    pub kin: Kin,
     pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
     pub has_programs: AtomicBool,
@@ -130,6 +132,7 @@ impl Run {
             has_succeeded: false.into(),
             spared: spares.then(|| Spared::of(started, launch, node.net().settings().memory_bytes)),
             gatherer,
+            kin: Kin::new(None, started.clone()),
             since: Instant::now(),
             has_programs,
             counted,

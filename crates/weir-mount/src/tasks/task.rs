@@ -221,9 +221,14 @@ impl TaskState {
         weir_fs::in_name_of(self.earlier().and(self.identity.task), change)
     }
 
-    /// If it is an attempt of `weir work`.
+    /// If it is an attempt of `weir work`, or a branch.
     pub fn work(&self) -> Option<&Work> {
         self.run.as_ref()?.work.as_deref()
+    }
+
+    /// Whether it has ranks, or is made of some.
+    pub fn has_kin(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.kin.is_several())
     }
 
     pub fn spared(&self) -> Option<&Spared> {

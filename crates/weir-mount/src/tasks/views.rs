@@ -57,6 +57,11 @@ impl Views {
         (!known.synced.contains(&dir)).then_some(known.round)
     }
 
+    /// Its next look at `dir` is a first one again.
+    pub fn doubt(&self, dir: DirId) {
+        self.known.lock().synced.remove(&dir);
+    }
+
     pub fn round(&self) -> Round {
         self.known.lock().round
     }

@@ -23,12 +23,14 @@ type Decision = Option<Result<(), Arc<str>>>;
 
 pub(crate) struct Work {
     pub task: TaskId,
+    /// The task that has the claim. For a branch, that is its head.
+    pub claimant: TaskId,
     pub step: Arc<str>,
     /// Its match, or the directory of which that is a part.
     pub path: Name,
     /// Whether somebody has started it with `weir run --task`.
     pub is_by_hand: bool,
-    each: Arc<str>,
+    pub each: Arc<str>,
     pattern: OnceLock<Option<Pattern>>,
     /// The first version of its match that it opened, and whether it has opened another since.
     pub opened: Mutex<Option<(Version, bool)>>,
@@ -53,6 +55,7 @@ impl Work {
         let path = weir_core::Part::parse(&path).map_or(path, |part| part.dir);
         Self {
             task,
+            claimant: task,
             step,
             path,
             is_by_hand,
@@ -88,10 +91,15 @@ impl Work {
             self.opened.lock().get_or_insert((*link, false));
         }
         if place.path == self.path {
-            let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
-            let (first, has_mixed) = opened.get_or_insert((version, false));
-            *has_mixed |= *first != version;
+            self.note_version(Version::of_file(generation));
         }
+    }
+
+    /// It has opened this version of its match.
+    pub fn note_version(&self, version: Version) {
+        let mut opened = self.opened.lock();
+        let (first, has_mixed) = opened.get_or_insert((version, false));
+        *has_mixed |= *first != version;
     }
 
     /// Lets its sealed outputs commit, or has them fail. Only the first call counts.
@@ -121,15 +129,15 @@ impl Work {
         tokio::time::sleep(PARK_AFTER).await;
         self.has_slot.store(false, Relaxed);
         // The change runs to its end, and comes before a later `Resume` or is undone by its repeat.
-        drop(node.tell_queue(&self.step, QueueOp::Park(self.task)).await);
+        drop(node.tell_queue(&self.step, QueueOp::Park(self.claimant)).await);
         std::future::pending().await
     }
 
     /// Returns once it holds a slot, or has been lost.
     pub async fn resume(&self, node: &Node) {
-        let slot = Request::Query(Query::Queue(QueueQuery::Slot(self.step.clone(), self.task)));
+        let slot = Request::Query(Query::Queue(QueueQuery::Slot(self.step.clone(), self.claimant)));
         while !self.has_slot.load(Relaxed) {
-            let resumed = node.tell_queue(&self.step, QueueOp::Resume(self.task)).await;
+            let resumed = node.tell_queue(&self.step, QueueOp::Resume(self.claimant)).await;
             let has_slot = resumed == Ok(Outcome::Settled(true))
                 || node.call(slot.clone()).await != Err(Refusal::Changed);
             self.has_slot.store(has_slot, Relaxed);

@@ -68,6 +68,12 @@ impl Node {
         Ok(Reader { reading, _tracking: is_growing.then(|| self.track(dir, generation.id)) })
     }
 
+    /// For [`Reading::read_at_home`] and [`Reading::size_at_home`].
+    pub fn at_home(&self, id: GenId) -> Reading {
+        let source = Source::Failed { holders: vec![id.home], stowed: None };
+        self.0.data.open(id, weir_core::Shape::default(), source)
+    }
+
     /// Whatever survives of a generation. Its reads end where that does.
     pub fn salvage(&self, generation: &Generation) -> Reading {
         let mut holders = generation.holders.clone();

@@ -7,14 +7,16 @@ mod parts;
 mod share;
 mod successors;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Answer, Commit, GenId, GenStanding, Generation, InputState, Kind, Name, Outcome, Query,
-    QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic, Unattended,
+    QueueOp, Report, Request, RootOp, Scouting, Sealed, Standing, State, TaskId, Topic, Unattended,
 };
 use weir_fs::inputs::restored::others_retry;
 use weir_rules::Pattern;
@@ -35,6 +37,28 @@ impl Node {
     /// Changes the queue of `step`.
     pub async fn tell_queue(&self, step: &Arc<str>, op: QueueOp) -> Answer {
         self.call(Request::Root(RootOp::Queue(step.clone(), op))).await
+    }
+
+    /// A lost branch's task may have no scout, so the first member sees to its sealed outputs.
+    pub(crate) async fn see_branches_off(self) {
+        let (mut changes, mut begun) = (self.roster_changes(), BTreeMap::new());
+        while changes.changed().await.is_ok() {
+            let orphans = self.roster(|roster| {
+                let first = roster.members.iter().find(|(_, it)| it.is_live());
+                let is_first = first.is_some_and(|(id, _)| *id == self.spec().id);
+                let lost = roster.sealed.iter().filter(|(task, _)| is_first && task.is_branch());
+                let ids = |all: &[Sealed]| Vec::from_iter(all.iter().map(|it| it.generation));
+                BTreeMap::from_iter(lost.map(|(&task, all)| (task, ids(all))))
+            });
+            begun.retain(|task, work: &mut AbortOnDropHandle<()>| {
+                orphans.contains_key(task) && !work.is_finished()
+            });
+            for (task, outputs) in orphans {
+                let node = self.clone();
+                let work = async move { see_off(&node, &"".into(), task, outputs).await };
+                begun.entry(task).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(work)));
+            }
+        }
     }
 }
 

@@ -129,6 +129,10 @@ pub enum Ask {
     SalvageInto { path: Name, version: Version, copy: Name },
     /// Pages of `Some(Vec<ScanRow>)`, and `None` at the end.
     Scans,
+    /// `Option<Kinship>`: what the asker needs to have ranks of this server's task with this number, unless that has ended.
+    Join(u64),
+    /// `()`. That task's time is not to count for so long.
+    Excuse(u64, Duration),
 }
 
 /// How one server is.

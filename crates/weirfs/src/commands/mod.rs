@@ -5,6 +5,7 @@ pub mod check;
 pub mod choice;
 pub mod doctor;
 pub mod down;
+pub mod hosts;
 pub mod init;
 pub mod ls;
 pub mod manual;

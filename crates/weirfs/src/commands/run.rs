@@ -21,6 +21,7 @@ use crate::last_word;
 use crate::task::helpers::{Daemons, Helpers};
 use crate::task::last_words::LastWords;
 use crate::task::opening::Opening;
+use crate::task::run_name::RunName;
 use crate::task::runner::Orders;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
@@ -42,8 +43,13 @@ const MOST_PATTERN_BYTES: usize = 8192;
 #[derive(clap::Args)]
 pub struct Args {
     /// The step that this task belongs to
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", required_unless_present = "join")]
+    #[arg(default_value = "", hide_default_value = true)]
     step: String,
+    /// Run the command as a rank of the task that WEIR_TASK names, as under mpirun or srun. Its outputs
+    /// commit with that task's success
+    #[arg(long, conflicts_with_all = ["step", "task", "wait_for_retries", "needs"])]
+    join: bool,
     /// What tells this task from the step's others: a run with the same ID is a repeat of it
     /// [default: its command line, its working directory, and its launcher's rank or array index]
     #[arg(long, value_name = "ID")]
@@ -173,14 +179,20 @@ pub fn mark_output() {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
-    ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
+    let joins = args.join.then(RunName::inherited).transpose()?;
+    ensure!(
+        args.join || (1..=255).contains(&args.step.len()),
+        "a step's name has from 1 to 255 bytes"
+    );
     let is_fit = |id: &OsString| (1..libc::PATH_MAX as usize).contains(&id.len());
     let orders = args.each.as_deref().map(Orders::take_over_input).transpose()?;
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 4095 bytes");
     args.needs.iter().try_for_each(|need| setting::check(need))?;
-    crate::task::nesting::check()?;
+    if !args.join {
+        crate::task::nesting::check()?;
+    }
     let cluster = Cluster::load(dir)?;
-    refuse_launchers(&cluster, &args.command[0])?;
+    refuse_launchers(&cluster, &args.command)?;
     let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     setting::refuse_other_mounts(&cluster, node)?;
@@ -196,6 +208,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         will_read,
         environment,
         has_lent: false,
+        joins,
     };
     match orders {
         Some(orders) => {
@@ -216,6 +229,7 @@ struct Place<'p> {
     /// It has the variables that each command gets.
     environment: Command,
     has_lent: bool,
+    joins: Option<RunName>,
 }
 
 fn environment(cluster: &Cluster, node: &NodeSpec, args: &Args) -> Command {
@@ -223,8 +237,7 @@ fn environment(cluster: &Cluster, node: &NodeSpec, args: &Args) -> Command {
     command.env("WEIR_MOUNT", &node.mount).env("WEIR_CLUSTER", &cluster.dir);
     let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
     command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
-    command.env(remnants::LAUNCH_VARIABLE, remnants::launch_mark(|name| std::env::var(name).ok()));
-    if args.task.is_some() || args.each.is_some() {
+    if args.task.is_some() || args.each.is_some() || args.join {
         crate::task::nesting::mark(&mut command);
     }
     preload::arrange(&mut command, cluster, Some(node).filter(|_| !args.no_preload));
@@ -237,7 +250,7 @@ fn run_task(
     launch: Launch,
     words: &[OsString],
 ) -> Result<(u8, Option<Signals>)> {
-    let Place { args, cluster, node, server, will_read, environment, has_lent } = place;
+    let Place { args, cluster, node, server, will_read, environment, has_lent, joins } = place;
     let input_position = setting::position_in_callers_list();
     server.may_wait_long =
         launch.id.as_ref().is_some_and(|it| weir_core::Part::parse(it).is_some());
@@ -246,6 +259,7 @@ fn run_task(
         launch,
         will_read: will_read.clone(),
         will_read_bytes: args.will_read_bytes.clone(),
+        joins: *joins,
     })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     server.asks_if_fed = begun.asks_if_fed;
@@ -277,6 +291,7 @@ fn run_task(
             None => command.env_remove(name),
         };
     }
+    joins.unwrap_or(RunName { node: node.id, number: begun.attempt }).give_to(&mut command);
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
     let helpers = Helpers::new(args.daemons.clone());
@@ -304,7 +319,7 @@ fn run_task(
         ending = Ending::Signalled(signal);
     }
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
-        let may_have_succeeded = matches!(ending, Ending::Exited(0)) && error.is::<Unanswered>();
+        let may_have_succeeded = matches!(ending, Ending::Exited(0)) && error.is::<Unanswered>() && joins.is_none();
         match may_have_succeeded.then(|| last_word::has_succeeded(cluster, begun.attempt)) {
             Some(Ok(true)) => return true,
             Some(Err(unknown)) => eprintln!(
@@ -325,11 +340,14 @@ fn run_task(
 }
 
 /// A launcher's processes are not its descendants, so they would quietly be of no step.
-pub(super) fn refuse_launchers(cluster: &Cluster, program: &OsString) -> Result<()> {
-    let name = Path::new(program).file_name().and_then(|name| name.to_str()).unwrap_or_default();
+pub(super) fn refuse_launchers(cluster: &Cluster, command: &[OsString]) -> Result<()> {
+    let name =
+        Path::new(&command[0]).file_name().and_then(|name| name.to_str()).unwrap_or_default();
     ensure!(
-        !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !folder::is_local(cluster)),
-        "what {name} starts would be outside this task; put it first: {name} … weir run --step NAME -- CMD"
+        !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !folder::is_local(cluster))
+            || command.iter().any(|word| word.to_string_lossy().contains("--join")),
+        "what {name} starts would be outside this task; write {name} … weir run --join -- CMD, \
+         or put it first: {name} … weir run --step NAME -- CMD"
     );
     Ok(())
 }

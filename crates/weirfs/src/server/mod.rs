@@ -13,6 +13,7 @@ mod metrics_port;
 mod options;
 mod own_folder;
 mod peers;
+mod ranks;
 pub mod record;
 pub mod saved;
 mod scans;
@@ -73,6 +74,7 @@ struct Server {
     record: Arc<Record>,
     deadlocks: deadlocks::Deadlocks,
     latest_waits: long_waits::Latest,
+    branches: ranks::Branches,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -188,6 +190,7 @@ async fn serve(
         record,
         deadlocks: Default::default(),
         latest_waits: Default::default(),
+        branches: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
         is_stopping: false.into(),

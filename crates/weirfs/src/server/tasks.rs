@@ -27,7 +27,7 @@ use crate::text;
 
 const LINE_BYTES: u64 = 64 << 10;
 
-type Socket = BufReader<UnixStream>;
+pub(super) type Socket = BufReader<UnixStream>;
 
 /// The caller holds the lock on `data_dir`, so a socket that is already there is a dead server's.
 pub fn bind(data_dir: &Path, name: &str) -> io::Result<UnixListener> {
@@ -88,12 +88,15 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
 }
 
 async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::Result<()> {
-    let Begin { step, launch, will_read: patterns, will_read_bytes: bytes } = first;
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
         _ = socket.fill_buf() => return Ok(()),
     }
+    if let Some(name) = first.joins {
+        return Box::pin(super::ranks::attend(server, socket, name, first)).await;
+    }
+    let Begin { step, launch, will_read: patterns, will_read_bytes: bytes, .. } = first;
     let asks_if_fed = launch.setting.input == Stdin::Empty;
     let task = match begin(server, &step, launch, socket.get_ref()).await {
         Ok(task) => task,
@@ -103,49 +106,19 @@ async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::R
     drop(will_read(server, socket.get_ref(), &patterns, bytes));
     let key = task.key();
     server.record.begin_task(key, &step);
-    let run = async {
-        let is_late = task.started.step == StepState::Succeeded;
-        let attempt = task.started.attempt.number;
-        let begun = Begun {
-            similar_step: similar_step(server, &step),
-            is_late,
-            attempt,
-            rings: weir_preload::ring::LEND,
-            asks_if_fed,
-            members: task.members(),
-        };
-        send(socket, &Ok::<_, String>(begun)).await?;
-        let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
-        let Ended { ending, reaped, has_left_input, last_words } = loop {
-            while let Some(notice) = tokio::select! {
-                _ = socket.fill_buf() => None,
-                notice = long_waits.next(server, &step) => Some(Notice { notice, stops: false }),
-                cause = task.stopped(), if !is_stopped => {
-                    Some(Notice { notice: format!("ending the task, since it {cause}"), stops: true })
-                }
-            } {
-                is_stopped |= notice.stops;
-                send(socket, &notice).await?;
-            }
-            match receive(socket).await? {
-                LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
-                LaterLine::Fed(Fed { is_fed: true }) => task.log_fed(),
-                LaterLine::Fed(_) => {}
-                LaterLine::Ended(ended) => break ended,
-            }
-        };
-        last_words.into_iter().for_each(|words| task.keep_last_words(words));
-        reaped.into_iter().for_each(|(pid, status)| weir_process::reports::reaped(pid, status));
-        io::Result::Ok((ending, has_left_input))
+    let is_late = task.started.step == StepState::Succeeded;
+    let attempt = task.started.attempt.number;
+    let begun = Begun {
+        similar_step: similar_step(server, &step),
+        is_late,
+        attempt,
+        rings: weir_preload::ring::LEND,
+        asks_if_fed,
+        members: task.members(),
     };
-    let (end, has_left_input) = match run.await {
-        Ok((Ending::Exited(code), input)) => (TaskEnd::Exited(code), input),
-        Ok((Ending::Signalled(signal), input)) => (TaskEnd::Signalled(signal), input),
-        Err(_) => (TaskEnd::Vanished, false),
-    };
-    if server.check_mount().await.is_err() {
-        server.fail_tasks();
-    }
+    let Followed { end, has_left_input, last_words } =
+        follow(server, socket, begun, (key, &step), task.stopped(), || task.log_fed()).await;
+    last_words.into_iter().for_each(|words| task.keep_last_words(words));
     // It says no more, but hangs up when it is killed or told to stop.
     let ended = task.end(end, has_left_input, socket.fill_buf()).await;
     server
@@ -154,7 +127,63 @@ async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::R
     send(socket, &report(ended)).await
 }
 
-fn will_read(
+/// How a command has ended. See [`Ended`].
+pub(super) struct Followed {
+    pub end: TaskEnd,
+    pub has_left_input: bool,
+    pub last_words: Option<weir_core::Name>,
+}
+
+/// Has a `weir run` start its command, and attends to it until that has ended.
+pub(super) async fn follow(
+    server: &Server,
+    socket: &mut Socket,
+    begun: Begun,
+    (key, step): (u64, &str),
+    stopped: impl Future<Output = Arc<str>>,
+    fed: impl Fn(),
+) -> Followed {
+    let run = async {
+        send(socket, &Ok::<_, String>(begun)).await?;
+        let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
+        let mut stopped = std::pin::pin!(stopped);
+        loop {
+            while let Some(notice) = tokio::select! {
+                _ = socket.fill_buf() => None,
+                notice = long_waits.next(server, step) => Some(Notice { notice, stops: false }),
+                cause = &mut stopped, if !is_stopped => {
+                    Some(Notice { notice: format!("ending the task, since it {cause}"), stops: true })
+                }
+            } {
+                is_stopped |= notice.stops;
+                send(socket, &notice).await?;
+            }
+            match receive(socket).await? {
+                LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
+                LaterLine::Fed(Fed { is_fed: true }) => fed(),
+                LaterLine::Fed(_) => {}
+                LaterLine::Ended(ended) => return io::Result::Ok(ended),
+            }
+        }
+    };
+    let followed = match run.await {
+        Ok(Ended { ending, reaped, has_left_input, last_words }) => {
+            reaped.into_iter().for_each(|(pid, status)| weir_process::reports::reaped(pid, status));
+            let end = match ending {
+                Ending::Exited(code) => TaskEnd::Exited(code),
+                Ending::Signalled(signal) => TaskEnd::Signalled(signal),
+            };
+            Followed { end, has_left_input, last_words }
+        }
+        Err(_) => Followed { end: TaskEnd::Vanished, has_left_input: false, last_words: None },
+    };
+    if server.check_mount().await.is_err() {
+        server.fail_tasks();
+    }
+    followed
+}
+
+pub(super) fn will_read(
     server: &Server,
     socket: &UnixStream,
     patterns: &[String],
@@ -176,9 +205,20 @@ async fn begin(
     launch: Launch,
     socket: &UnixStream,
 ) -> Result<Task, String> {
+    let pid = admit(server, Some(step), socket).await?;
+    let begun = server.mount.begin_task(step, launch, pid).await;
+    begun.map_err(|refusal| format!("cannot start the task: {refusal}"))
+}
+
+/// Gives the process id of a `weir run` that may run a command here.
+pub(super) async fn admit(
+    server: &Server,
+    step: Option<&str>,
+    socket: &UnixStream,
+) -> Result<u32, String> {
     let spec = server.node.spec();
     let pid = check_caller(server, socket)?;
-    server.check_open(Some(step))?;
+    server.check_open(step)?;
     if !weir_process::descriptors::has_room_for_task(socket) {
         return Err(format!(
             "node {} is short of file descriptors; run fewer tasks on it, \
@@ -187,11 +227,7 @@ async fn begin(
         ));
     }
     server.check_mount().await.map_err(|error| format!("node {}: {error:#}", spec.name))?;
-    server
-        .mount
-        .begin_task(step, launch, pid as u32)
-        .await
-        .map_err(|refusal| format!("cannot start the task: {refusal}"))
+    Ok(pid as u32)
 }
 
 /// Gives its process id.
@@ -231,7 +267,7 @@ fn is_slip(typed: &str, name: &str) -> bool {
         || stem(typed) != stem(name) && strsim::osa_distance(typed, name) <= name.len() / 3
 }
 
-fn report(report: TaskReport) -> Report {
+pub(super) fn report(report: TaskReport) -> Report {
     let mut problems: Vec<_> = report.failed.iter().map(ToString::to_string).collect();
     if let more @ 1.. = report.failed_count - report.failed.iter().map(|it| it.files).sum::<u64>() {
         problems.push(format!("{} failed too", text::count(more, "more file")));
@@ -252,6 +288,6 @@ async fn next_line(socket: &mut Socket) -> io::Result<Vec<u8>> {
     Ok(line)
 }
 
-async fn send(socket: &mut Socket, message: &(impl Serialize + Sync)) -> io::Result<()> {
+pub(super) async fn send(socket: &mut Socket, message: &(impl Serialize + Sync)) -> io::Result<()> {
     socket.write_all(&to_line(message)?).await
 }

@@ -10,6 +10,7 @@ pub mod nesting;
 pub mod opening;
 mod output;
 pub mod preload;
+pub mod run_name;
 pub mod runner;
 pub mod setting;
 pub mod sight;
@@ -50,9 +51,12 @@ pub struct Begin {
     pub launch: weir_core::Launch,
     pub will_read: Vec<String>,
     pub will_read_bytes: Option<Range<u64>>,
+    /// Under `--join`, which has no step or launch of its own.
+    #[serde(default)]
+    pub joins: Option<run_name::RunName>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Begun {
     /// A step of the pipeline that the given name looks like a slip for.
     pub similar_step: Option<String>,

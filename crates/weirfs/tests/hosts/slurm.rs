@@ -268,6 +268,45 @@ fn ranks_of_srun_and_mpirun_count_as_tasks() {
 }
 
 #[test]
+fn a_worker_runs_ranks_with_srun_and_mpirun_though_a_server_is_killed() {
+    let site = Site::new(4).with_slurm();
+    site.write(
+        "night.toml",
+        "steps.ingest.tasks = 1\nsteps.image.retry = 'clean'\n\
+         files = [{ path = '*.scan', writer = 'ingest', readers = ['image'] },\n\
+         { path = '*.plane', writer = 'image' }]",
+    );
+    site.write(
+        "rank",
+        "cat $WEIR_MOUNT/a.scan > $WEIR_MOUNT/$1-$(uname -n).plane
+         [ -e killed ] || { touch held-$(uname -n); sleep 300; }",
+    );
+    site.write(
+        "launch",
+        "hosts=$(weir hosts); count=$(echo $hosts | tr , ' ' | wc -w)
+         srun --nodelist $hosts --nodes $count --ntasks $count weir run --join -- sh -e rank srun
+         mpirun --host $hosts -x WEIR_CLUSTER weir run --join -- sh -e rank mpirun",
+    );
+    let job = submit(
+        &site,
+        "--nodes 4",
+        "weir up --pipeline night.toml --memory 64MiB --mount /var/tmp/mount
+         export SLURM_OVERLAP=1 OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+         weir run --step ingest -- sh -c 'echo sky > $WEIR_MOUNT/a.scan'
+         weir work --step image --each '*.scan' -- sh -e launch
+         (cd /var/tmp/mount; grep sky *.plane | xargs; ls *.plane | wc -l); echo ready",
+    );
+    wait_until("the ranks", || (1..=4).all(|host| site.path(&format!("held-h{host}")).exists()));
+    site.write("killed", "");
+    let crash = "kill -KILL $(grep -szxl -e --kept /proc/[0-9]*/cmdline | cut -d/ -f3) || true";
+    site.on("h3", crash).succeeds();
+    let planes =
+        ["mpirun", "srun"].map(|it| [1, 2, 4].map(|host| format!("{it}-h{host}.plane:sky")));
+    let planes = format!("{}\n6\n", planes.concat().join(" "));
+    assert_says(&wait_until_ready(&site, &job), &["had a rank on h3", "1 task succeeded", &planes]);
+}
+
+#[test]
 fn a_host_of_the_job_that_fails_is_named() {
     let site = Site::new(3).with_slurm();
     site.on("h2", "ip link delete ib0").succeeds();

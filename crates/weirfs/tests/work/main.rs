@@ -9,6 +9,7 @@ mod moving;
 mod night;
 mod outputs;
 mod parts;
+mod ranks;
 mod slots;
 mod stuck;
 mod waits;

@@ -11,7 +11,7 @@ impl Queues {
         for worker in self.0.values().flat_map(|queue| queue.workers.keys()) {
             assert!(!roster.is_retired(worker.0.node), "{worker:?} has outlived its node");
         }
-        for &task in roster.sealed.keys() {
+        for &task in roster.sealed.keys().filter(|it| !it.is_branch()) {
             let has_claim = self.0.values().any(|queue| queue.key_of(task).is_some());
             assert!(has_claim, "nobody will report the sealed outputs of {task:?}");
         }

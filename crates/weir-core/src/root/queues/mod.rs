@@ -289,7 +289,7 @@ impl Root {
                             && !queue.done.contains_key(other)
                             && !self.steps.id_has_success(&queue.step, *other)
                     }));
-                    queue.succeed(key, end)
+                    queue.succeed(key, end, self.families.contains_key(&task))
                 }
                 (Some((queue, key)), Err(cause)) => {
                     let is_freed = end.freed.is_some();
@@ -308,6 +308,7 @@ impl Root {
             }
             Event::Other => {}
         }
+        self.follow_families(output);
         // The end of one step may end the next, whatever the order of their names.
         while self.advance_queues(output) {}
     }
@@ -479,7 +480,7 @@ impl Root {
     }
 
     /// After a `failure`, the match is run again unless it has had so many `attempts`.
-    fn end_commits(
+    pub(super) fn end_commits(
         &mut self,
         step: &str,
         task: TaskId,
@@ -497,13 +498,23 @@ impl Root {
             queue.tell(queue.scout);
             self.change(Change::Sealed(task, Vec::new()), output);
         }
+        self.settle_sealed(task, failure, output);
+        Ok(())
+    }
+
+    /// Makes a success final whose sealed outputs have committed, or takes it back for their `failure`.
+    pub(super) fn settle_sealed(
+        &mut self,
+        task: TaskId,
+        failure: Option<String>,
+        output: &mut Output,
+    ) {
         let read = self.steps.take_sealed(task);
         if read.is_some() || failure.is_some() && self.roster.level >= Level::SETTLED {
             let (succeeded, read) = (failure.is_none(), read.unwrap_or_default());
             let ending = Ending { cause: failure.unwrap_or_default(), read, ..Ending::default() };
             self.settle(task, succeeded, ending, output);
         }
-        Ok(())
     }
 
     fn add_worker(
@@ -571,6 +582,9 @@ impl Root {
             QueueQuery::Repeated(task) => {
                 !matches!(self.steps.check_not_replaced(*task), Err(Refusal::Busy { .. }))
             }
+            &QueueQuery::Ranks { head, asker, awaited } => {
+                self.check_milestone(head, asker, awaited) != Err(Refusal::Changed)
+            }
             QueueQuery::Tried(attempt) => !self.is_trying(*attempt),
         }
     }
@@ -601,6 +615,7 @@ impl Root {
                     task.number > known.worked_since && !known.other_tasks.contains(&task.key);
                 was.then_some(Outcome::Done).ok_or(Refusal::NotFound)
             }
+            &QueueQuery::Ranks { head, asker, awaited } => self.answer_ranks(head, asker, awaited),
             _ if self.has_news(query) => Ok(Outcome::Done),
             _ => Err(Refusal::Changed),
         }

@@ -441,7 +441,7 @@ impl Queue {
     }
 
     /// An attempt's success has been logged. It counts for the version that the attempt read.
-    pub fn succeed(&mut self, key: Key, end: AttemptEnd) {
+    pub fn succeed(&mut self, key: Key, end: AttemptEnd, has_ranks: bool) {
         let earlier = self.last_success(key).unwrap_or(Version(key));
         let Some(claim) = self.claims.get_mut(&key) else { return };
         claim.opened = match end.freed {
@@ -458,7 +458,7 @@ impl Queue {
         if let Some((Freed::Beside(paths, _), version)) = end.freed.zip(version) {
             self.remember(self.open[&key].seen.path.clone(), version, paths);
         }
-        if !has_outputs {
+        if !has_outputs && !has_ranks {
             self.committed(key);
         }
     }

@@ -15,23 +15,23 @@ use crate::tasks::task::{Piped, TaskState};
 
 /// Gives `task` the marks of what its first process, `pid`, has open for reading. Only the first call looks.
 pub(crate) async fn inherit(fs: &Fs, task: &Arc<TaskState>, pid: u32) {
-    let look = async || {
-        for (path, inode) in inputs_of(pid, |path| in_mounts(fs, path)) {
-            let handles = handles_behind(fs, pid, inode);
-            for Handle { file, opener, .. } in handles.iter().map(|it| &**it) {
-                if let Some(id) =
-                    file.content().generation().filter(|_| opener.task.key != task.key)
-                {
-                    fs.growing_files.note_input(task, &file.named, id).await;
-                }
-            }
-            // It is of another node's mount.
-            if handles.is_empty() {
-                fs.growing_files.note_handed(task, path).await;
+    task.gaps.inherited.get_or_init(|| take_on(fs, task, pid)).await;
+}
+
+/// The same for any of its processes, each time.
+pub(crate) async fn take_on(fs: &Fs, task: &Arc<TaskState>, pid: u32) {
+    for (path, inode) in inputs_of(pid, |path| in_mounts(fs, path)) {
+        let handles = handles_behind(fs, pid, inode);
+        for Handle { file, opener, .. } in handles.iter().map(|it| &**it) {
+            if let Some(id) = file.content().generation().filter(|_| opener.task.key != task.key) {
+                fs.growing_files.note_input(task, &file.named, id).await;
             }
         }
-    };
-    task.gaps.inherited.get_or_init(look).await;
+        // It is of another node's mount.
+        if handles.is_empty() {
+            fs.growing_files.note_handed(task, path).await;
+        }
+    }
 }
 
 /// Lets the marks of the task whose `weir run` has `pid` reach the rest of its pipeline ahead of its bytes.

@@ -8,6 +8,7 @@ mod fillers;
 pub mod guests;
 pub mod handed_marks;
 pub mod inputs;
+pub mod kin;
 pub mod name_locks;
 pub mod notes;
 pub mod places;

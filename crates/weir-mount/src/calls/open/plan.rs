@@ -7,7 +7,7 @@ use weir_node::awaiting::{Place, await_settled};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::sharing;
+use crate::calls::caller::{kin, sharing};
 use crate::calls::open::opening::Opening;
 use crate::error::{Result, Why};
 use crate::growing::file::GrowingFile;
@@ -53,6 +53,10 @@ impl Opening<'_> {
             && !call.fs.growing_here(entry).is_some_and(|growing| sharing::shares(call, &growing))
         {
             return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
+        }
+        if kin::writes(call, current) {
+            let why = Why::OfKin(current.id);
+            return if access.will_write() { Err(why) } else { Ok(Some(Plan::Unreadable(why))) };
         }
         plan(
             call,

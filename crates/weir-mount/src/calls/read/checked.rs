@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use weir_fs::open::Pace;
 
 use crate::calls::call::Call;
+use crate::calls::caller::kin;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::handles::handle::{Content, Handle, Reader};
@@ -20,6 +21,14 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
     call.serving(&path).await?;
     let reader = match handle.file.content() {
         Content::Reader(reader) => reader,
+        Content::Unreadable(Why::OfKin(id)) => {
+            let bytes = kin::read(call, &path, id, read.offset, read.len).await?;
+            // The kernel would take the end of a page beyond the file for its size.
+            let is_beyond = read.for_cache
+                && bytes.is_empty()
+                && read.offset > kin::size(call, &path, id).await?;
+            return if is_beyond { Err(Why::Plain(libc::EINVAL).at(&path)) } else { Ok(bytes) };
+        }
         Content::Unreadable(why) => return Err(why.at(&path)),
         Content::Growing(growing) => {
             if read.for_cache || !growing.ring_slot.catch_up() {

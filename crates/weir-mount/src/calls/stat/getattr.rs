@@ -12,7 +12,7 @@ use weir_fs::stat::{
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{inputs, sharing, whereabouts};
+use crate::calls::caller::{inputs, kin, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, other_names, so_far};
@@ -109,6 +109,7 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
             return Ok(if is_committed { Attributes { meta: logged.meta, ..own } } else { own });
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
+        Content::Unreadable(Why::OfKin(id)) => kin::size(call, &file.named.path(), id).await?,
         // Its size is final, and any read gets the error.
         Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
         Content::Unreadable(why) => match size_for_writing_step(call, &file.named).await? {

@@ -12,6 +12,8 @@ use crate::ids::inode::FileNode;
 /// Answers [`weir_preload::board::WATCH`]. A refusal only leaves the program on the mount.
 pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
     let (fs, place) = (&call.fs, node.named.place());
+    // The board may trail what another rank has done.
+    (!call.process().task.has_kin()).then_some(())?;
     let board = fs.polled.open(&fs.node, call.process().pid).filter(|_| call.uid == fs.owner.0)?;
     call.process().task.views.uses_board.store(true, Relaxed);
     let mut dir = DirId::ROOT;

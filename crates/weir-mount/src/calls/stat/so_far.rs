@@ -7,7 +7,7 @@ use weir_core::{Generation, State};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::ancestors;
+use crate::calls::caller::{ancestors, kin};
 use crate::error::Result;
 use crate::files::named::NamedFile;
 use crate::waits::waiters::Awaited;
@@ -34,6 +34,9 @@ pub(crate) async fn written_bytes(
             call.drain(&here).await?;
         }
         return Ok(Some(here.writer.progress().written_bytes.max(here.writer.start_bytes())));
+    }
+    if weir_fs::stat::is_own_tasks(call, growing) {
+        return kin::size(call, &place.path, growing.id).await.map(Some);
     }
     let (process, task) = (call.process(), &call.process().task);
     let is_locked = task.step.is_some() && task.locks.made_name_at.lock().is_some()

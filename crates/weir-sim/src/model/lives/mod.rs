@@ -1,9 +1,12 @@
 //! Tasks that free their inputs, each led through its [`Life`] as the server's are.
 //!
 //! Each input has two outputs, and a command that begins by removing them. Even rounds run the commands by name,
-//! again and again, and odd ones under workers whose attempts are moved at random. One fault strikes in each round.
+//! again and again, and odd ones under workers whose attempts are moved at random. Half of all runs have
+//! a rank write the second output. One fault strikes in each round.
 //! The promise is that an input is freed only while both outputs of one run are committed, and that it is freed in the end.
 
+mod branch;
+mod files;
 mod run;
 mod worker;
 
@@ -12,6 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use weir_core::{DirId, Entry, GenId, Meta, Name, Over, Request, RootOp, Shape, State, TaskId};
+use weir_fs::Host as _;
 
 use super::round::{Round, strike};
 use crate::host::Fs;
@@ -163,6 +167,12 @@ impl Job {
     /// Checks the promise, and counts the freed inputs.
     async fn judge(&self, server: &Server) -> usize {
         let (fs, mut freed) = (server.fs(), 0);
+        for (branch, sealed) in
+            fs.roster(|it| it.sealed.clone()).into_iter().filter(|it| it.0.is_branch())
+        {
+            files::see_off(&fs, self, branch, sealed.iter().map(|it| it.generation).collect())
+                .await;
+        }
         for (nth, (input, _)) in self.inputs.iter().enumerate() {
             if !is_freed(&fs, input).await {
                 continue;

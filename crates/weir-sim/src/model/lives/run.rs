@@ -1,22 +1,25 @@
 //! One run of a command. What the mount does for each duty is not in `weir-fs`, so this stands in for it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
 use weir_core::{
-    Attempt, AttemptEnd, Author, Claim, Ending, GenId, Launch, Level, Meta, Name, Over, QueueOp,
-    Refusal, Request, RootOp, Sealed, Shape, ShardOp, Started, TaskId,
+    Attempt, AttemptEnd, Claim, Ending, GenId, Launch, Level, Milestone, Name, QueueOp, Refusal,
+    Request, RootOp, Sealed, Started, TaskId,
 };
 use weir_tasks::{Breed, Duty, Evidence, Life, Upshot};
 
-use super::{Job, OUTPUTS, is_freed};
+use super::{Job, OUTPUTS, branch, files, is_freed};
 use crate::host::Fs;
+use crate::ms;
 use crate::world::Server;
 
 struct Run<'a> {
     server: &'a Server,
     fs: Fs,
-    job: &'a Job,
+    job: &'a Rc<Job>,
     /// Which of the job's inputs it has.
     nth: usize,
     task: TaskId,
@@ -24,11 +27,12 @@ struct Run<'a> {
     reader: Arc<str>,
     life: Life,
     has_read: bool,
+    has_ranks: bool,
     growing: Vec<GenId>,
     sealed: Vec<Sealed>,
 }
 
-pub async fn run(server: &Server, job: &Job, nth: usize, claim: Option<Claim>) {
+pub async fn run(server: &Server, job: &Rc<Job>, nth: usize, claim: Option<Claim>) {
     let (fs, id) = (server.fs(), Some(job.inputs[nth].0.clone()));
     let life = Life::new(if claim.is_some() { Breed::Attempt } else { Breed::Named });
     let launch =
@@ -47,6 +51,7 @@ pub async fn run(server: &Server, job: &Job, nth: usize, claim: Option<Claim>) {
         reader,
         life,
         has_read,
+        has_ranks: false,
         growing,
         sealed,
     };
@@ -89,6 +94,7 @@ impl Run<'_> {
             Duty::Check if fs.fence_of(task).now_or_never().is_some() => {
                 return Err(Refusal::Fenced);
             }
+            Duty::Check if is_well && self.has_ranks => _ = fs.close_ranks(task).await?,
             Duty::EndFiles if !is_well => self.fail_files().await,
             Duty::EndFiles => {
                 let ended = self.end_files().await;
@@ -102,6 +108,7 @@ impl Run<'_> {
                 let evidence = Evidence {
                     has_inputs: self.has_read,
                     has_result: self.has_read,
+                    has_ranks: self.has_ranks,
                     ..Evidence::default()
                 };
                 return Ok(Upshot::Weighed(Evidence { is_provisional, ..evidence }));
@@ -119,8 +126,13 @@ impl Run<'_> {
                 self.fail_files().await;
                 self.log(false, Ending::default()).await?
             }
-            Duty::Commit if !self.sealed.is_empty() => {
-                let failure = self.commit_files(0).await.err();
+            Duty::Commit if !self.sealed.is_empty() || self.has_ranks => {
+                let left = if self.sealed.is_empty() { self.growing.len() } else { 0 };
+                let mut failure = self.commit_files(left).await.err();
+                if self.has_ranks {
+                    failure =
+                        failure.or(fs.await_ranks(task, task, Milestone::Committed).await.err());
+                }
                 // Others see to the files of a node that is lost.
                 failure.clone().filter(|it| *it == Refusal::Retired).map_or(Ok(()), Err)?;
                 let committed = QueueOp::Committed(task, failure.as_ref().map(Refusal::to_string));
@@ -144,22 +156,27 @@ impl Run<'_> {
     }
 
     async fn command(&mut self, attempt: Attempt) -> Result<(), Refusal> {
-        let (dir, author) = (self.job.out, Some(Author::Task(attempt)));
-        for name in OUTPUTS.map(|part| Job::output(self.nth, part)) {
-            let unlink = ShardOp::Unlink { dir, name: name.clone() };
-            match self.fs.call(Request::Shard(dir.shard(), unlink)).await {
-                Ok(_) | Err(Refusal::NotFound) => {}
-                Err(refusal) => return Err(refusal),
-            }
-            let (shape, meta) = (Shape::default(), Meta::default());
-            let create = self.fs.create(dir, name, shape, meta, Over::Nothing, None, 0, author);
-            let id = self.server.keep(create.await?.0);
-            self.growing.push(id);
-            self.server.write_at(id, 0..100).await.ok();
-            self.server.sim.sleep_up_to(self.job.round.pace).await;
+        self.has_ranks = self.roll(2) == 0;
+        for part in &OUTPUTS[..if self.has_ranks { 1 } else { 2 }] {
+            files::write(self.server, self.job, (self.nth, part), attempt, &mut self.growing)
+                .await?;
         }
         self.has_read = true;
-        if self.roll(4) == 0 { Err(Refusal::Invalid("it exited 1".into())) } else { Ok(()) }
+        let is_well = (!self.has_ranks || self.launch(attempt).await) && self.roll(4) != 0;
+        is_well.then_some(()).ok_or(Refusal::Invalid("it exited 1".into()))
+    }
+
+    /// Whether its rank has exited 0. Its launcher may give up on it, and leave it running.
+    async fn launch(&self, attempt: Attempt) -> bool {
+        let (has_exited, head, nth) = (Rc::<Cell<bool>>::default(), (self.task, attempt), self.nth);
+        let told = has_exited.clone();
+        self.job.start(&self.server.sim, async move |it, job| {
+            branch::run(it, job, nth, head, told).await
+        });
+        while Rc::strong_count(&has_exited) > 1 && self.roll(40) != 0 {
+            self.server.sim.sleep(self.job.round.pace / 4 + ms(2)).await;
+        }
+        has_exited.get()
     }
 
     /// A task that is no attempt may leave a file growing.
@@ -167,28 +184,15 @@ impl Run<'_> {
         if !self.job.is_worked() {
             return self.commit_files(self.roll(2)).await;
         }
-        for &generation in &self.growing {
-            let (sum, seconds) =
-                self.server.seal(generation).await.map_err(|_| Refusal::NotFound)?;
-            let (second, third, mtime_ns, made_from) =
-                (seconds.second, seconds.third, None, Vec::new());
-            self.sealed.push(Sealed { generation, sum, second, mtime_ns, third, made_from });
-        }
-        Ok(())
+        files::seal(self.server, &self.growing).await.map(|sealed| self.sealed = sealed)
     }
 
     async fn commit_files(&mut self, left: usize) -> Result<(), Refusal> {
-        while let Some(&id) = self.growing.get(left) {
-            self.server.commit(id).await?;
-            self.growing.remove(left);
-        }
-        Ok(())
+        files::commit(self.server, &mut self.growing, left).await
     }
 
     async fn fail_files(&mut self) {
-        for id in std::mem::take(&mut self.growing) {
-            self.server.fail(id).await.ok();
-        }
+        files::fail(self.server, &mut self.growing).await
     }
 
     async fn log(&self, succeeded: bool, ending: Ending) -> Result<(), Refusal> {

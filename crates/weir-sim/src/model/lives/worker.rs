@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use weir_core::{
     Claim, Condition, Core, Outcome, Query, QueueOp, QueueQuery, Refusal, Report, Request, RootOp,
-    Scouting, Sighting, State, Version, WorkerId,
+    Scouting, Sighting, Version, WorkerId,
 };
-use weir_fs::Host as _;
 
-use super::{Job, run};
+use super::{Job, files, run};
 use crate::host::Fs;
-use crate::ms;
 use crate::world::Server;
 
 pub async fn work(server: Server, job: Rc<Job>) {
@@ -28,7 +26,7 @@ async fn tell(fs: &Fs, job: &Job, op: QueueOp) -> Result<(), Refusal> {
     fs.call(Request::Root(RootOp::Queue(job.step.clone(), op))).await.map(drop)
 }
 
-async fn obey(server: &Server, job: &Job, worker: WorkerId) -> Result<(), Refusal> {
+async fn obey(server: &Server, job: &Rc<Job>, worker: WorkerId) -> Result<(), Refusal> {
     let (fs, each) = (server.fs(), Arc::<str>::from(format!("in{}/*", job.round.number)));
     tell(&fs, job, QueueOp::Join { worker, each: each.clone(), slots: 1, sources: Vec::new() })
         .await?;
@@ -59,14 +57,6 @@ async fn scout(fs: &Fs, job: &Job, Scouting { round, orphans, .. }: Scouting, is
         drop(tell(fs, job, QueueOp::Report(round, Report::Seen(seen.collect()))).await);
     }
     for (task, outputs) in orphans {
-        let mut failure = None;
-        for id in outputs {
-            let state = async || fs.locate(id).await.map(|it| it.generation.state);
-            while state().await == Some(State::Growing) {
-                fs.sleep(ms(200)).await;
-            }
-            failure = failure.or(state().await.and_then(|it| it.sum()).is_none().then(String::new));
-        }
-        drop(tell(fs, job, QueueOp::Committed(task, failure)).await);
+        files::see_off(fs, job, task, outputs).await;
     }
 }

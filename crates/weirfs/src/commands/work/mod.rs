@@ -68,7 +68,7 @@ struct Worker<'c> {
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
     let cluster = Cluster::load(dir)?;
-    run::refuse_launchers(&cluster, &args.command[0])?;
+    run::refuse_launchers(&cluster, &args.command)?;
     let each = run::patterns(&cluster, &[args.each])?.remove(0);
     let each = Each { pattern: Pattern::new(&each)?, parts: args.parts };
     let command = Command::new(&each, &args.command)?;

@@ -1,0 +1,78 @@
+//! What a run or a rank does to its outputs.
+
+use weir_core::{
+    Attempt, Author, GenId, Meta, Over, QueueOp, Refusal, Request, RootOp, Sealed, Shape, ShardOp,
+    State, TaskId,
+};
+use weir_fs::Host as _;
+
+use super::Job;
+use crate::host::Fs;
+use crate::ms;
+use crate::world::Server;
+
+/// Removes one output of the `nth` input, and writes it anew.
+pub async fn write(
+    server: &Server,
+    job: &Job,
+    (nth, part): (usize, &str),
+    attempt: Attempt,
+    growing: &mut Vec<GenId>,
+) -> Result<(), Refusal> {
+    let (fs, dir, name) = (server.fs(), job.out, Job::output(nth, part));
+    let unlink = ShardOp::Unlink { dir, name: name.clone() };
+    match fs.call(Request::Shard(dir.shard(), unlink)).await {
+        Ok(_) | Err(Refusal::NotFound) => {}
+        Err(refusal) => return Err(refusal),
+    }
+    let (shape, meta, author) = (Shape::default(), Meta::default(), Some(Author::Task(attempt)));
+    let id =
+        server.keep(fs.create(dir, name, shape, meta, Over::Nothing, None, 0, author).await?.0);
+    growing.push(id);
+    server.write_at(id, 0..100).await.ok();
+    server.sim.sleep_up_to(job.round.pace).await;
+    Ok(())
+}
+
+pub async fn seal(server: &Server, growing: &[GenId]) -> Result<Vec<Sealed>, Refusal> {
+    let mut all = Vec::new();
+    for &generation in growing {
+        let (sum, seconds) = server.seal(generation).await.map_err(|_| Refusal::NotFound)?;
+        let (second, third, mtime_ns, made_from) =
+            (seconds.second, seconds.third, None, Vec::new());
+        all.push(Sealed { generation, sum, second, mtime_ns, third, made_from });
+    }
+    Ok(all)
+}
+
+/// Commits all but the first `left`.
+pub async fn commit(server: &Server, growing: &mut Vec<GenId>, left: usize) -> Result<(), Refusal> {
+    while let Some(&id) = growing.get(left) {
+        server.commit(id).await?;
+        growing.remove(left);
+    }
+    Ok(())
+}
+
+pub async fn fail(server: &Server, growing: &mut Vec<GenId>) {
+    for id in std::mem::take(growing) {
+        server.fail(id).await.ok();
+    }
+}
+
+/// Says what the shards have made of a lost node's sealed outputs.
+pub async fn see_off(fs: &Fs, job: &Job, task: TaskId, outputs: Vec<GenId>) {
+    let mut failure = None;
+    for id in outputs {
+        let state = async || fs.locate(id).await.map(|it| it.generation.state);
+        while state().await == Some(State::Growing) {
+            fs.sleep(ms(200)).await;
+        }
+        failure = failure.or(state().await.and_then(|it| it.sum()).is_none().then(String::new));
+    }
+    // It is refused if another has done so.
+    drop(
+        fs.call(Request::Root(RootOp::Queue(job.step.clone(), QueueOp::Committed(task, failure))))
+            .await,
+    );
+}
