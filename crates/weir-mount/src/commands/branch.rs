@@ -74,7 +74,7 @@ impl Mount {
     pub async fn begin_branch(&self, kinship: Kinship) -> Result<Arc<Branch>, Refusal> {
         let (fs, Kinship { head, step, launch, started, matched }) = (self.fs.clone(), kinship);
         let id = fs.node.start_branch(head).await?;
-        let mut run = Run::new(&fs.node, id, step.clone(), &launch, &started);
+        let mut run = Run::new(&fs.node, &fs.scan_news, id, step.clone(), &launch, &started);
         let of_nothing = || Work::new(id, step.clone(), Default::default(), "".into(), true).into();
         let work = run.work.get_or_insert_with(of_nothing);
         (work.claimant, work.is_by_hand) = (head, true);

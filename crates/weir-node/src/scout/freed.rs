@@ -55,6 +55,10 @@ pub async fn look_at_id(fresh: &Fresh<'_>, step: &str, id: &Name) -> Look {
 }
 
 pub async fn look_at_match(fresh: &Fresh<'_>, step: &str, path: &Name) -> Look {
+    // Its command is going to write there.
+    if let Some(output) = fresh.node.pipeline().kept_until(path) {
+        fresh.look_ahead(&[path, &output[..].into()]).await;
+    }
     let Some(entry) = fresh.find(path).await else { return Look::default() };
     let mut look = Look::of(step, &entry);
     let reached = reached_from(fresh, path.clone(), entry).await;

@@ -35,14 +35,26 @@ impl<'n> Fresh<'n> {
         let mut may_mend = true;
         loop {
             let (way, found) = self.by_views(path).await;
-            let stale = way.iter().map(|it| it.0).filter(|dir| !self.synced.lock().contains(dir));
-            let stale = Vec::from_iter(stale);
-            join_all(stale.iter().map(|&dir| self.node.sync(Topic::Dir(dir)))).await;
-            if stale.is_empty() && !(std::mem::take(&mut may_mend) && self.mends(&way).await) {
+            let was_stale = self.sync(&way).await;
+            if !(was_stale || std::mem::take(&mut may_mend) && self.mends(&way).await) {
                 return found;
             }
-            self.synced.lock().extend(stale);
         }
+    }
+
+    /// Brings what its views show of the ways to all of these up to date, in one round.
+    pub(super) async fn look_ahead(&self, paths: &[&Name]) {
+        let ways = join_all(paths.iter().map(|path| self.by_views(path))).await;
+        self.sync(&Vec::from_iter(ways.into_iter().flat_map(|it| it.0))).await;
+    }
+
+    /// False if none of the directories needed it.
+    async fn sync(&self, way: &[(DirId, Name)]) -> bool {
+        let stale = way.iter().map(|it| it.0).filter(|dir| !self.synced.lock().contains(dir));
+        let stale = FxHashSet::from_iter(stale);
+        join_all(stale.iter().map(|&dir| self.node.sync(Topic::Dir(dir)))).await;
+        self.synced.lock().extend(&stale);
+        !stale.is_empty()
     }
 
     /// Whether a rename or an `rmdir` had left one of these half done. If so, it looks at all afresh.
