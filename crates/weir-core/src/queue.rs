@@ -155,6 +155,8 @@ pub enum Report {
     /// All that matched when this round began has been reported in it.
     Surveyed,
     Input(Name, InputState),
+    /// Newest first, and older than all that has been reported in this round.
+    Earlier(Vec<Sighting>),
 }
 
 /// The leader keeps these waiting until it has news, or for some seconds.

@@ -41,7 +41,8 @@ impl Task {
     ) -> Result<Self, Refusal> {
         let step = Arc::<str>::from(step);
         // A first attempt has no earlier run to wait for, so its look shares the round trip of its start.
-        let is_whole_match = |id: &Name| launch.claim.is_some() && weir_core::Part::parse(id).is_none();
+        let is_whole_match =
+            |id: &Name| launch.claim.is_some() && weir_core::Part::parse(id).is_none();
         let first_look = launch.id.clone().filter(is_whole_match).map(|path| {
             let (node, step) = (fs.node.clone(), step.clone());
             AbortOnDropHandle::new(fs.runtime.spawn(async move {

@@ -1,9 +1,12 @@
 //! Following every directory in which a pattern can match, and reporting its matches as they change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Attempt, Author, Commit, Condition, DirId, DirInfo, DirView, Each, Entry, File, GenStanding,
@@ -16,6 +19,10 @@ use super::parts::{Sighted, Splitter};
 use crate::Node;
 
 const SIGHTINGS_PER_ENTRY: usize = 512;
+/// Each new folder takes two round trips.
+const FOLDERS_AT_ONCE: usize = 64;
+/// A long night has thousands of folders, and its newest scan must not wait for a look at them all.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
 
 /// A folder's path, and the names that have changed in it, or `None` if any may have.
 type Touched = (Name, Option<Vec<Name>>);
@@ -31,7 +38,10 @@ struct Scout {
     /// What has been reported and is still there.
     seen: BTreeMap<Name, (Version, Condition)>,
     touched: mpsc::Sender<Touched>,
+    touches: mpsc::Receiver<Touched>,
     to_visit: Vec<Touched>,
+    /// The folders that it has yet to look into, by when they were made.
+    unvisited: BinaryHeap<(i64, Name)>,
     /// By number, whether each task of the step that has made a match was an attempt.
     makers: BTreeMap<u64, bool>,
     /// What is yet to be reported, with when it was made.
@@ -49,45 +59,105 @@ struct Folder {
 
 /// Reports what `each` matches, until `round` is over or this node is retired.
 pub async fn report_matches(node: Node, step: Arc<str>, each: Each, round: u64) {
-    let (mut scout, mut touches) = Scout::new(node, step, each);
+    let mut scout = Scout::new(node, step, each);
     let mut surveyed = Some(Report::Surveyed);
     while scout.report(round, surveyed.take()).await.is_ok() {
-        touches.recv_many(&mut scout.to_visit, usize::MAX).await;
+        scout.touches.recv_many(&mut scout.to_visit, usize::MAX).await;
     }
 }
 
 /// Reports what it matches now, to a queue that has no scout.
 pub(super) async fn report_once(node: Node, step: Arc<str>, each: Each, round: u64) {
-    let (mut scout, _touches) = Scout::new(node, step, each);
+    let mut scout = Scout::new(node, step, each);
     // It is refused if a scout has come meanwhile.
     drop(scout.report(round, None).await);
 }
 
 impl Scout {
-    fn new(node: Node, step: Arc<str>, each: Each) -> (Self, mpsc::Receiver<Touched>) {
+    fn new(node: Node, step: Arc<str>, each: Each) -> Self {
         let (touched, touches) = mpsc::channel(256);
-        let (folders, seen, to_visit, makers, news) = Default::default();
+        let (folders, seen, to_visit, unvisited, makers, news) = Default::default();
         let splitter = each.parts.map(|count| Splitter::new(node.clone(), step.clone(), count));
         let each = each.pattern;
-        let mut scout =
-            Self { node, step, each, splitter, folders, seen, touched, to_visit, makers, news };
+        let mut scout = Self {
+            node,
+            step,
+            each,
+            splitter,
+            folders,
+            seen,
+            touched,
+            touches,
+            to_visit,
+            unvisited,
+            makers,
+            news,
+        };
         scout.follow(Name::default(), DirId::ROOT, None);
-        (scout, touches)
+        scout
     }
 
     /// Reports what has changed in the folders that are to be visited, and then `last`.
     async fn report(&mut self, round: u64, last: Option<Report>) -> Result<(), Refusal> {
-        while let Some((path, names)) = self.to_visit.pop() {
-            self.visit(path, names).await;
+        let (mut told_at, mut oldest_told) = (Instant::now(), None);
+        loop {
+            while let Some((path, names)) = self.to_visit.pop() {
+                self.visit(path, names).await;
+            }
+            if self.unvisited.is_empty() {
+                break;
+            }
+            if told_at.elapsed() >= REPORT_EVERY {
+                self.tell_news(round, &mut oldest_told).await?;
+                told_at = Instant::now();
+            }
+            self.load_newest().await;
+            self.to_visit.extend(std::iter::from_fn(|| self.touches.try_recv().ok()));
         }
+        self.tell_news(round, &mut oldest_told).await?;
+        let Some(last) = last else { return Ok(()) };
+        self.node.tell_queue(&self.step, QueueOp::Report(round, last)).await.map(drop)
+    }
+
+    /// The queue runs the oldest match first, so it is told which are older than all that it has been told of.
+    async fn tell_news(
+        &mut self,
+        round: u64,
+        oldest_told: &mut Option<i64>,
+    ) -> Result<(), Refusal> {
         let mut news = Vec::from_iter(std::mem::take(&mut self.news).into_values());
         news.sort_by_key(|&(made_ns, _)| made_ns);
-        let batches = news.chunks(SIGHTINGS_PER_ENTRY);
-        let seen = batches.map(|some| Report::Seen(some.iter().map(|it| it.1.clone()).collect()));
-        for report in Vec::from_iter(seen.chain(last)) {
-            self.node.tell_queue(&self.step, QueueOp::Report(round, report)).await?;
+        let has_come = |it: &Sighting| !matches!(it.condition, Condition::Gone | Condition::Freed);
+        let is_earlier =
+            |(made_ns, seen): &mut (i64, Sighting)| has_come(seen) && Some(*made_ns) < *oldest_told;
+        let mut earlier = Vec::from_iter(news.extract_if(.., is_earlier));
+        let made = earlier.iter().chain(&news).filter(|it| has_come(&it.1)).map(|it| it.0);
+        *oldest_told = made.chain(*oldest_told).min();
+        earlier.reverse();
+        for (all, report) in [(news, Report::Seen as fn(_) -> _), (earlier, Report::Earlier)] {
+            for some in all.chunks(SIGHTINGS_PER_ENTRY) {
+                let report = report(some.iter().map(|it| it.1.clone()).collect());
+                self.node.tell_queue(&self.step, QueueOp::Report(round, report)).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Brings the views of the newest unvisited folders up to date, and has those visited.
+    async fn load_newest(&mut self) {
+        let mut ids = Vec::new();
+        for (_, path) in std::iter::from_fn(|| self.unvisited.pop()).take(FOLDERS_AT_ONCE) {
+            let Some(folder) = self.folders.get_mut(&path) else { continue };
+            folder.is_synced = true;
+            ids.push((folder.id, self.each.can_match_below(&path)));
+            self.to_visit.push((path, None));
+        }
+        let node = &self.node;
+        let load = async |(id, has_matches): (DirId, bool)| {
+            node.sync(Topic::Dir(id)).await;
+            node.look(id, |view| has_matches.then(|| view.snapshot())).await;
+        };
+        join_all(ids.into_iter().map(load)).await;
     }
 
     fn follow(&mut self, path: Name, id: DirId, entry: Option<(Version, i64)>) {
@@ -98,15 +168,12 @@ impl Scout {
         let _watch = AbortOnDropHandle::new(self.node.runtime().spawn(watch));
         self.folders
             .insert(path.clone(), Folder { id, entry, is_synced: false, parts: None, _watch });
-        self.to_visit.push((path, None));
+        self.unvisited.push((entry.map_or(0, |(_, made_ns)| made_ns), path));
     }
 
     async fn visit(&mut self, path: Name, names: Option<Vec<Name>>) {
-        let Some(folder) = self.folders.get_mut(&path) else { return };
+        let Some(folder) = self.folders.get(&path).filter(|it| it.is_synced) else { return };
         let (id, entry) = (folder.id, folder.entry);
-        if !std::mem::replace(&mut folder.is_synced, true) {
-            self.node.sync(Topic::Dir(id)).await;
-        }
         let info = self.node.look(id, |view| view.info().clone()).await;
         if let Some((version, made_ns)) = entry
             && self.each.matches(&path)

@@ -28,8 +28,8 @@ use crate::change::Change;
 use crate::output::Output;
 use crate::{
     Answer, Attempt, AttemptEnd, Condition, Ending, Launch, Level, Member, Name, NodeId, Orders,
-    Outcome, QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, Slowness, StepReport,
-    StepState, TaskId, Unattended, Verdict, WorkerId,
+    Outcome, QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, Sighting, Slowness,
+    StepReport, StepState, TaskId, Unattended, Verdict, WorkerId,
 };
 
 /// How many of the matches that were given up a worker is told of.
@@ -436,6 +436,13 @@ impl Root {
             self.queues.0.entry(step.clone()).or_default().step = step.clone();
         }
         let queue = self.queues.0.get_mut(&step).ok_or(Refusal::NotFound)?;
+        let see_all = |queue: &mut Queue, all: Vec<Sighting>, see: fn(&mut Queue, Sighting)| {
+            for mut seen in all {
+                seen.version = queue.original(seen.version);
+                queue.adopt(&seen, |key| self.steps.id_has_success(&step, key));
+                see(queue, seen);
+            }
+        };
         match op {
             QueueOp::Join { .. } => {}
             QueueOp::Leave(worker) => queue.leave(worker),
@@ -451,13 +458,8 @@ impl Root {
                 }
             }
             QueueOp::Report(round, _) if round != queue.round => return Err(Refusal::Changed),
-            QueueOp::Report(_, Report::Seen(all)) => {
-                for mut seen in all {
-                    seen.version = queue.original(seen.version);
-                    queue.adopt(&seen, |key| self.steps.id_has_success(&step, key));
-                    queue.see(seen);
-                }
-            }
+            QueueOp::Report(_, Report::Seen(all)) => see_all(queue, all, Queue::see),
+            QueueOp::Report(_, Report::Earlier(all)) => see_all(queue, all, Queue::see_earlier),
             QueueOp::Remember(matched, version, paths) => queue.remember(matched, version, paths),
             QueueOp::Report(_, Report::Surveyed) => queue.surveyed(),
             QueueOp::Report(_, Report::Input(path, state)) => queue.judge_input(&path, state),

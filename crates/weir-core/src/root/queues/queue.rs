@@ -310,6 +310,22 @@ impl Queue {
         }
     }
 
+    /// See [`Report::Earlier`](crate::Report::Earlier). A new scan counts as from the round's beginning.
+    pub fn see_earlier(&mut self, seen: Sighting) {
+        let (key, scan) = (task_key(&self.step, &seen.path), Name::from(seen.path.split().0));
+        let (was_open, is_new_scan) =
+            (self.open.contains_key(&key), !self.scans.contains_key(&scan));
+        self.see(seen);
+        if !was_open && let Some(found) = self.take(key) {
+            let scan = self.scans.entry(scan).or_default();
+            if is_new_scan {
+                scan.0 = self.round;
+            }
+            let age = (scan.0, u64::MAX - found.age.1);
+            self.put(key, Match { age, ..found });
+        }
+    }
+
     /// Whether an attempt has met the match's own failure. Its writer's retry may remove it before
     /// writing it again, so it is given up only if it is still away when its sources have ended.
     fn awaits_rewrite(found: &Match) -> bool {

@@ -142,6 +142,21 @@ fn the_oldest_scan_comes_first_whatever_its_name() {
 }
 
 #[test]
+fn so_it_does_if_the_scout_reports_the_newest_first() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["4/a", "4/b"]);
+    for paths in [&["3/b", "3/a", "2/b"][..], &["2/a", "1/a"]] {
+        let all = paths.iter().map(|path| sighting(path, 1, Condition::Ready));
+        bench.report(Report::Earlier(all.collect()));
+    }
+    bench.see(Condition::Ready, &["5/a"]);
+    for path in ["4/a", "1/a", "2/a", "2/b", "3/a", "3/b", "4/b", "5/a"] {
+        bench.run_to_end(worker, path, true);
+    }
+}
+
+#[test]
 fn a_late_match_has_the_age_of_its_scan() {
     let mut bench = Bench::new();
     let worker = bench.worker(0, 1);
