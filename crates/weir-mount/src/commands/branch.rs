@@ -76,9 +76,12 @@ impl Mount {
         let id = fs.node.start_branch(head).await?;
         let mut run = Run::new(&fs.node, &fs.scan_news, id, step.clone(), &launch, &started);
         let of_nothing = || Work::new(id, step.clone(), Default::default(), "".into(), true).into();
+        let is_part = run.part().is_some();
         let work = run.work.get_or_insert_with(of_nothing);
         (work.claimant, work.is_by_hand) = (head, true);
         if let Some((version, is_file, target)) = matched {
+            // A part's members are fixed before its command starts.
+            version.filter(|_| is_part).inspect(|&version| work.note_version(version));
             work.look.get_or_init(|| Look { version, is_file, target, ..Look::default() });
         }
         (run.kin, run.has_programs) = (Kin::new(Some(head), started.clone()), true.into());
