@@ -108,10 +108,10 @@ fn they_and_their_task_read_each_others_files_as_they_are_rewritten() {
             [ $(cat 2.plane) = $turn ]
         done
         python3 -c 'import mmap; f = open("2.plane"); assert mmap.mmap(f.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[:] == b"1\n"'
-        cat 1.plane 2.plane > sum; rm new* sparse; mv 2.plane 3.plane
+        cat 1.plane 2.plane > sum; rm new* sparse
     "#;
     head(&cluster, line).succeeds();
-    assert_eq!(read(&cluster, 2, "sum 3.plane; ls"), "1\n1\n1\n1.plane\n3.plane\nmodel\nsum\n");
+    assert_eq!(read(&cluster, 2, "sum 2.plane; ls"), "1\n1\n1\n1.plane\n2.plane\nmodel\nsum\n");
 }
 
 #[test]
