@@ -18,6 +18,7 @@ pub mod record;
 pub mod saved;
 mod scans;
 mod signals;
+mod task_socket;
 mod tasks;
 mod trees;
 mod unusable;
@@ -199,7 +200,7 @@ async fn serve(
         dismissed: Notify::new(),
     });
     let _ = started.set(server.clone());
-    tokio::spawn(tasks::serve(server.clone(), control));
+    tokio::spawn(task_socket::serve(server.clone(), control));
     tokio::spawn(deadlocks::watch(server.clone()));
     tokio::spawn(own_folder::keep_rules(server.node.clone()));
     tokio::spawn(saved::leave_mark(server.node.clone()));

@@ -6,8 +6,6 @@ use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,8 +18,7 @@ use weir_rules::Pattern;
 use super::Server;
 use super::long_waits::LongWaits;
 use crate::task::{
-    Begin, Begun, Ended, Ending, Fed, FirstLine, LaterLine, Notice, Report, SocketPath, WillRead,
-    to_line,
+    Begin, Begun, Ended, Ending, Fed, LaterLine, Notice, Report, SocketPath, to_line,
 };
 use crate::text;
 
@@ -38,64 +35,7 @@ pub fn bind(data_dir: &Path, name: &str) -> io::Result<UnixListener> {
     Ok(listener)
 }
 
-pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                let server = server.clone();
-                tokio::spawn(async move {
-                    if let Err(error) = attend(&server, BufReader::with_capacity(256, socket)).await
-                    {
-                        tracing::debug!("a `weir run` hung up: {error}");
-                    }
-                });
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a task: {error}");
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-        }
-    }
-}
-
-async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
-    let levels = server.node.net().speech().levels;
-    // A worker's runner begins one task after another.
-    while !socket.fill_buf().await?.is_empty() {
-        let first = match crate::task::opening::read(&next_line(&mut socket).await?, levels) {
-            Ok(first) => first,
-            Err(refusal) => return send(&mut socket, &Err::<(), _>(refusal)).await,
-        };
-        match first {
-            FirstLine::Begin(begin) => {
-                server.running_tasks.fetch_add(1, Ordering::SeqCst);
-                let ended = attend_run(server, &mut socket, begin).await;
-                server.running_tasks.fetch_sub(1, Ordering::SeqCst);
-                ended?
-            }
-            FirstLine::Enlist(enlist) => {
-                let admitted = check_caller(server, socket.get_ref()).map(drop);
-                Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
-                break;
-            }
-            FirstLine::WillRead(WillRead { patterns, bytes }) => {
-                let answer = will_read(server, socket.get_ref(), &patterns, bytes);
-                send(&mut socket, &answer).await?
-            }
-        }
-    }
-    Ok(())
-}
-
-async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::Result<()> {
-    // A task that was given up while the node was not serving must not count as failed later.
-    tokio::select! {
-        () = server.node.serving() => {}
-        _ = socket.fill_buf() => return Ok(()),
-    }
-    if let Some(name) = first.joins {
-        return Box::pin(super::ranks::attend(server, socket, name, first)).await;
-    }
+pub(super) async fn attend(server: &Server, socket: &mut Socket, first: Begin) -> io::Result<()> {
     let Begin { step, launch, will_read: patterns, will_read_bytes: bytes, .. } = first;
     let asks_if_fed = launch.setting.input == Stdin::Empty;
     let task = match begin(server, &step, launch, socket.get_ref()).await {
@@ -231,7 +171,7 @@ pub(super) async fn admit(
 }
 
 /// Gives its process id.
-fn check_caller(server: &Server, socket: &UnixStream) -> Result<i32, String> {
+pub(super) fn check_caller(server: &Server, socket: &UnixStream) -> Result<i32, String> {
     let spec = server.node.spec();
     let caller = socket.peer_cred().map_err(|error| error.to_string())?;
     if !weir_net::trust::is_trusted(caller.uid()) {
@@ -282,7 +222,7 @@ async fn receive<T: DeserializeOwned>(socket: &mut Socket) -> io::Result<T> {
     Ok(serde_json::from_slice(&next_line(socket).await?)?)
 }
 
-async fn next_line(socket: &mut Socket) -> io::Result<Vec<u8>> {
+pub(super) async fn next_line(socket: &mut Socket) -> io::Result<Vec<u8>> {
     let mut line = Vec::new();
     socket.take(LINE_BYTES).read_until(b'\n', &mut line).await?;
     Ok(line)
