@@ -165,6 +165,22 @@ fn a_job_that_ends_without_its_results_says_so_and_keeps_them() {
 }
 
 #[test]
+fn a_job_keeps_its_results_where_slurm_gives_it_only_seconds_to_end() {
+    let site = Site::new(3).with_slurm();
+    site.on(LOGIN, "echo KillWait=4 >> slurm.conf; scontrol reconfigure").succeeds();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    site.write("results", "in the way");
+    let script = "weir up --pipeline night.toml --memory 64MiB
+         weir run --step any -- bash -c 'echo sky > $WEIR_MOUNT/image'
+         echo ready; sleep infinity";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    site.on(LOGIN, &format!("scancel {job}")).succeeds();
+    wait_until("the job's end", || has_ended(&site, &job));
+    assert_says(&site.read(&format!("slurm-{job}.out")), &["save_to may lack results"]);
+}
+
+#[test]
 fn a_host_that_has_lost_its_folder_leaves_unsaved_results_in_the_overflow() {
     let site = Site::new(3).with_slurm();
     site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");

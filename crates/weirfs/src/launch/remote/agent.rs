@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use weir_net::{Cluster, NodeSpec, trust};
 
-use super::job_end::Stay;
+use super::job_end::{Stay, USUAL_KILL_WAIT};
 use super::{Envelope, Facts, Nodes, Order, Reply, release};
 use crate::admin::Client;
 use crate::folder::{self, LEAST_NODES};
@@ -48,7 +48,7 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
         Order::Describe { interface, data_dir } => {
             return Ok(serde_json::to_value(describe(interface.as_deref(), &data_dir)?)?);
         }
-        Order::Start { nodes, files, rules_date, job } => {
+        Order::Start { nodes, files, rules_date, job, kill_wait } => {
             let is_job = job.is_some();
             deliver(&nodes, files, rules_date)?;
             let (cluster, here) = nodes.on(host)?;
@@ -57,7 +57,8 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
                 let (client, terminate) =
                     (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
                 let (nodes, servers) = (here.clone(), Vec::new());
-                *stay = Some(Stay { client, nodes, servers, job, terminate });
+                let kill_wait = kill_wait.unwrap_or(USUAL_KILL_WAIT);
+                *stay = Some(Stay { client, nodes, servers, job, kill_wait, terminate });
             }
             let client = Client::new(cluster)?;
             let started = try_join_all(here.iter().map(|node| local::start(&client, node, is_job)));

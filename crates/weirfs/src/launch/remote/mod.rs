@@ -61,7 +61,13 @@ enum Order {
     /// [`Facts`].
     Describe { interface: Option<String>, data_dir: PathBuf },
     /// `()`, once this host's servers answer.
-    Start { nodes: Nodes, files: Vec<(String, String)>, rules_date: u64, job: Option<slurm::Job> },
+    Start {
+        nodes: Nodes,
+        files: Vec<(String, String)>,
+        rules_date: u64,
+        job: Option<slurm::Job>,
+        kill_wait: Option<Duration>,
+    },
     /// `()`, once they are gone with their mounts.
     Clear { nodes: Nodes, discard: bool },
     /// What servers have left in this host's copy of the folder: the rules' date, the rules, and whether
@@ -129,6 +135,10 @@ impl Launcher {
             rules_date,
             job: match &self.by {
                 Means::Slurm(job) => Some(job.clone()),
+                Means::Ssh(_) => None,
+            },
+            kill_wait: match &self.by {
+                Means::Slurm(_) => slurm::kill_wait().await,
                 Means::Ssh(_) => None,
             },
         };

@@ -5,6 +5,7 @@ use std::env;
 use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
@@ -91,6 +92,11 @@ impl Job {
             id: env::var("SLURM_JOB_ID").ok()?.parse().ok()?,
             restarts: restarts.unwrap_or(0),
         })
+    }
+
+    /// Tells this run of the job from any other.
+    pub(super) fn run(&self) -> String {
+        format!("{}.{}", self.id, self.restarts)
     }
 
     /// It takes Slurm's word to say so: a job that is stopped or suspended still has its files.
@@ -238,6 +244,13 @@ pub(super) async fn hosts() -> Result<Vec<String>> {
     let mut seen = BTreeSet::new();
     let hosts = expand(&lists.join(",")).await?.into_iter();
     Ok(hosts.filter(|host| seen.insert(host.clone())).collect())
+}
+
+/// How long Slurm lets the processes of a job that has ended live on, if it says.
+pub(super) async fn kill_wait() -> Option<Duration> {
+    let config = output("scontrol", &["show", "config"]).await.ok()?;
+    let line = config.lines().find(|line| line.split_whitespace().next() == Some("KillWait"))?;
+    line.split_whitespace().nth(2)?.parse().ok().map(Duration::from_secs)
 }
 
 async fn expand(list: &str) -> Result<Vec<String>> {
