@@ -1,5 +1,7 @@
 //! `weir doctor`: what on this host would stop or slow a night, and how to fix it.
 
+mod scale;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -9,22 +11,25 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use procfs::{Current, KernelVersion, Meminfo};
 use serde_bytes::ByteBuf;
-use weir_net::{Cluster, NodeSpec};
+use weir_net::{Cluster, Lookup, NodeSpec};
 
 use crate::admin::{Ask, Client, Survey, next_frame};
 use crate::task::preload;
 use crate::{folder, host, kernel, mountpoint, text};
 
-/// A server's sockets to 1,000 peers on two lanes, each way, and its tasks.
-const WANTED_FILES: u64 = 16_384;
 /// What a server uses beside its cap.
 const OVERHEAD_BYTES: u64 = 96 << 20;
 const PROBE_MIB: u8 = 32;
+const SLOW_LOOKUP: Duration = Duration::from_secs(1);
 const PEERS_TIMED: usize = 8;
 const SLOW_BYTES_A_SECOND: f64 = 100e6;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Check the kernel's limits for a cluster of this size [default: that of the cluster, if there is one]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=folder::MOST_NODES as u64))]
+    nodes: Option<u64>,
+}
 
 #[derive(Default)]
 struct Findings {
@@ -46,15 +51,16 @@ impl Findings {
     }
 }
 
-pub async fn run(dir: &Path, Args {}: Args) -> Result<()> {
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let mut findings = Findings::default();
     check_fuse(&mut findings);
     check_kernel(&mut findings)?;
-    let files = host::raise_file_limit();
-    let fix = "raise the hard limit: LimitNOFILE in a systemd unit, or nofile in /etc/security/limits.conf";
-    findings.advise(files >= WANTED_FILES, "open files", &format!("up to {files}"), fix);
-    if Cluster::exists(dir) {
-        let client = Client::load(dir)?;
+    let cluster = Cluster::exists(dir).then(|| Cluster::load(dir)).transpose()?;
+    let nodes = cluster.as_ref().map_or(&[][..], |cluster| &cluster.nodes);
+    let is_ipv6 = nodes.first().is_some_and(|node| check_names(&findings, node));
+    check_scale(&findings, args.nodes.unwrap_or(nodes.len() as u64), is_ipv6);
+    if let Some(cluster) = cluster {
+        let client = Client::new(cluster)?;
         let here = folder::nodes_here(&client.cluster);
         if let Some(node) = here.first() {
             check_memory(
@@ -83,6 +89,41 @@ pub async fn run(dir: &Path, Args {}: Args) -> Result<()> {
     }
     ensure!(findings.failures == 0, "{} failed", text::count(findings.failures, "check"));
     Ok(())
+}
+
+/// Says whether `node` is reached over IPv6.
+fn check_names(findings: &Findings, node: &NodeSpec) -> bool {
+    let (start, lookup) = (Instant::now(), Lookup::of(&node.address));
+    let is_ipv6 = lookup.all().is_ok_and(|all| all.iter().all(|address| address.is_ipv6()));
+    if node.address.parse::<std::net::SocketAddr>().is_err() {
+        let found = format!("a lookup takes {} ms", start.elapsed().as_millis());
+        let fix = "every command and first connection waits that long; see whether the first name server \
+                   in /etc/resolv.conf is down";
+        findings.advise(start.elapsed() < SLOW_LOOKUP, "hosts' names", &found, fix);
+    }
+    is_ipv6
+}
+
+fn check_scale(findings: &Findings, nodes: u64, is_ipv6: bool) {
+    let (files, wanted) = (host::raise_file_limit(), scale::wanted_files(nodes));
+    let fix = format!(
+        "raise the hard limit to {wanted}: LimitNOFILE in a systemd unit, or nofile in /etc/security/limits.conf"
+    );
+    findings.advise(files >= wanted, "open files", &format!("up to {files}"), &fix);
+    let read = |name: &str| {
+        fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/")))
+            .ok()?
+            .trim()
+            .parse()
+            .ok()
+    };
+    for need in scale::needs(nodes, if is_ipv6 { "ipv6" } else { "ipv4" }, read) {
+        let scale::Need { what, name, found, wanted, harm } = need;
+        let fix = format!(
+            "for {nodes} nodes, run `sysctl {name}={wanted}` as root on every host: {harm}"
+        );
+        findings.advise(found >= wanted, what, &format!("{name} is {found}"), &fix);
+    }
 }
 
 fn check_fuse(findings: &mut Findings) {
