@@ -125,6 +125,17 @@ impl Pattern {
         self.0.automaton.only_way_on(dir, false).map(|rest| crate::path::join(dir, &rest))
     }
 
+    /// The path in which its wildcards stand for the first of `captures`, if they are all stars and that matches.
+    pub fn fill(&self, captures: &[Vec<u8>]) -> Option<Vec<u8>> {
+        let text = self.as_str().replace("**", "*");
+        let (mut pieces, mut captures) = (text.split('*'), captures.iter());
+        let mut path = Vec::from(pieces.next()?);
+        for piece in pieces {
+            path.extend(captures.next()?.iter().chain(piece.as_bytes()));
+        }
+        self.matches(&path).then_some(path)
+    }
+
     /// What each wildcard matched in `path`, in order. Empty if `path` does not match.
     pub fn captures<'p>(&self, path: &'p [u8]) -> Vec<&'p [u8]> {
         let Some(regex) = &self.0.groups else {

@@ -101,3 +101,37 @@ fn only_the_waits_of_a_paths_own_task_or_scan_are_followed() {
     assert_eq!(blamed("img/last", "cal/4 has not fired"), [4]);
     assert_eq!(blamed("img/5", "none of the waits of image is known to hold this back"), [0; 0]);
 }
+
+#[test]
+fn a_missing_image_is_followed_to_the_calibration_that_was_given_up() {
+    let rules = r#"steps = { ingest.tasks = 1, calibrate.attempts = 1 }
+        files = [
+            { path = "*.raw", writer = "ingest", readers = ["calibrate"] },
+            { path = "*.cal", writer = "calibrate", readers = ["image"] },
+            { path = "*.fits", writer = "image" },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = "echo no solution for {1} >&2; exit 3";
+    let calibrate =
+        cluster.spawn_weir(&["work", "--step=calibrate", "--each=*.raw", "--", "sh", "-c", line]);
+    let image = cluster.spawn_weir(&["work", "--step=image", "--each=*.cal", "--", "true"]);
+    cluster.task(0, "ingest", "echo | tee a.raw b.raw c.raw").succeeds();
+    calibrate.fails();
+    image.wait();
+    let said = why(&cluster, "c.fits", &["c.cal does not exist", "(c.raw) of calibrate failed"]);
+    assert_says(&said, &["| no solution for c"]);
+    assert!(!said.contains("a.raw") && !said.contains("--step image"), "{said}");
+}
+
+#[test]
+fn an_incomplete_image_is_followed_to_its_scan_and_the_member_that_failed() {
+    let rules =
+        NIGHT.replace(r#"matching = "*" }"#, "matching = '*' }\nat_least = 2\ndeadline = '1s'");
+    let cluster = Cluster::start(WEIR, &rules);
+    let line = "mkdir -p images cal/thin; echo > cal/thin/c.vis; echo no flux scale >&2; exit 3";
+    cluster.task(1, "calibrate", line).fails();
+    cluster.task(0, "calibrate", "echo | tee cal/thin/{a,b}.vis").succeeds();
+    cluster.task(2, "image", "cat cal/thin/* > images/1").succeeds();
+    let chain = ["it is incomplete", "cal/thin has fired short", "status 3", "| no flux scale"];
+    why(&cluster, "images/1", &chain);
+}

@@ -10,6 +10,23 @@ use crate::admin::Listed;
 use crate::{paths, text};
 
 impl Case<'_> {
+    /// Follows the members that it has fired without, and those that have failed since.
+    fn flaws_of_fired(&mut self, info: &DirInfo, rule: &DirRule, entries: &[Listed]) {
+        self.members(rule, entries);
+        if let Some(writer) =
+            rule.writer.as_deref().filter(|_| info.short.is_some() && self.leads.is_empty())
+        {
+            self.lost_nodes();
+            self.failures_of(writer);
+            // The rest may never have had an input.
+            let pipeline = &self.overview.rules.pipeline;
+            let sources = pipeline.step_names().into_iter();
+            let sources =
+                sources.filter(|&it| it != writer && weir_node::may_feed(pipeline, it, writer));
+            sources.for_each(|step| self.failures_of(step));
+        }
+    }
+
     pub(super) fn directory(&mut self, info: &DirInfo, entries: &[Listed]) {
         let (shown, tally) = (paths::show(&self.path), info.tally);
         let Some(rule) = self.overview.rules.pipeline.dir_rule(&self.path) else {
@@ -50,7 +67,7 @@ impl Case<'_> {
         });
         self.say(format!("rule {rule}"));
         if info.fired {
-            return;
+            return self.flaws_of_fired(info, rule, entries);
         }
         let present = tally.committed + tally.growing + tally.failed;
         if rule.commit == DirCommit::Exit || wanted.is_some_and(|wanted| wanted > present) {

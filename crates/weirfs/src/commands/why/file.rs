@@ -1,9 +1,9 @@
 //! Why a file is as it is.
 
-use weir_core::{Author, Failure, File, Generation, Kind, Progress, State};
+use weir_core::{Author, Failure, File, Generation, Kind, Mark, Progress, State};
 use weir_rules::{FileCommit, FileRule, Keep};
 
-use super::Case;
+use super::{Case, FEW};
 use crate::admin::Listed;
 use crate::commands::retries;
 use crate::text;
@@ -15,7 +15,7 @@ impl Case<'_> {
             Kind::Symlink(link) => {
                 return self.say(format!("{} is a symbolic link to {}", self.path, link.target));
             }
-            Kind::Pipe => return self.say(format!("{} is a named pipe", self.path)),
+            Kind::Pipe => return self.say(format!("{} is a named pipe or a socket", self.path)),
             Kind::Dir(_) => return,
         };
         let rule = self.overview.rules.pipeline.file_rule(&self.path);
@@ -31,11 +31,25 @@ impl Case<'_> {
                 ));
             }
         }
+        self.flaws(&file.current);
         let rule = rule
             .map_or("no rule matches it: it commits on close and is not streamed".into(), |rule| {
                 format!("rule {rule}")
             });
         self.lines.insert(1, rule);
+    }
+
+    /// Says what it lacks, and follows the scans that have fired short.
+    fn flaws(&mut self, generation: &Generation) {
+        if generation.is_left_out {
+            self.say("it is left out: its directory has fired short without it");
+        }
+        let Some(mark) = generation.incomplete.as_ref().map(ToString::to_string) else { return };
+        self.lines.extend(mark.lines().map(|line| format!("it is incomplete: {line}")));
+        let rows = self.overview.scans.iter().flat_map(|page| &page.rows);
+        let is_in_mark = |short: &Mark| mark.lines().any(|line| line == short.to_string());
+        let short = rows.filter(|row| row.mark.as_ref().is_some_and(is_in_mark));
+        self.leads.extend(short.take(FEW).map(|row| row.scan.path.clone()));
     }
 
     fn growing(&mut self, generation: &Generation, progress: Progress, rule: Option<&FileRule>) {

@@ -2,6 +2,7 @@
 
 mod directory;
 mod file;
+mod inputs;
 mod tasks;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use futures_util::future::join_all;
 use weir_core::{FailedTask, Name, Standing, StepState};
 use weir_net::NodeSpec;
 
+use crate::admin::scans::{Row, State};
 use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait, Wanted};
 use crate::commands::{retries, status};
 use crate::{paths, text};
@@ -38,6 +40,8 @@ struct Case<'a> {
     leads: Vec<Name>,
     /// The step that is blocked on some of them.
     follower: Option<Name>,
+    /// The step that has yet to write it and is blocked on nothing, and how many remedies came before that step's.
+    idle_writer: Option<(String, usize)>,
     /// What the operator can do.
     remedies: Vec<String>,
 }
@@ -96,6 +100,7 @@ async fn examine<'a>(
         lines: Vec::new(),
         leads: Vec::new(),
         follower: None,
+        idle_writer: None,
         remedies: Vec::new(),
     };
     match client.query(&Ask::Inspect(path.clone())).await? {
@@ -106,6 +111,8 @@ async fn examine<'a>(
             case.directory(&info, &entries.await?);
         }
     }
+    case.follow_inputs(client).await?;
+    case.scan();
     case.programs(survey);
     Ok(case)
 }
@@ -162,6 +169,7 @@ impl Case<'_> {
         let Some((step, report)) = steps.iter().find(|(name, _)| Some(*name) == step) else {
             return;
         };
+        let first_remedy = self.remedies.len();
         let (shown, word) = (text::safe(step), text::shell_word(step.as_bytes()));
         let wanted = self.overview.tasks_wanted(step);
         let of = wanted.map_or(String::new(), |tasks| format!(" of {tasks}"));
@@ -214,7 +222,11 @@ impl Case<'_> {
             |wait: &Wait| wait.step.as_deref() == Some(*step) && self.may_come_from(&wait.path);
         let own =
             Vec::from_iter(self.waits().map(|(_, wait)| wait).filter(|wait| is_own(wait)).cloned());
-        if !self.follow(step, own) && report.running > 0 {
+        if self.follow(step, own) {
+            return;
+        }
+        self.idle_writer = Some((step.to_string(), first_remedy));
+        if report.running > 0 {
             self.say(format!("none of the waits of {shown} is known to hold this back"));
         }
     }
@@ -234,14 +246,27 @@ impl Case<'_> {
     /// Whether the wildcards of `input` have matched what this path's have, as far as both go. One with
     /// no rule counts only for a path that has no wildcards.
     fn may_come_from(&self, input: &Name) -> bool {
+        let own = self.captures(&self.path).unwrap_or_default();
+        self.captures(input).map_or(own.is_empty(), |its| its.iter().zip(&own).all(|(a, b)| a == b))
+    }
+
+    /// What the wildcards of its rule have matched, if it has one.
+    fn captures(&self, path: &Name) -> Option<Vec<Vec<u8>>> {
         let pipeline = &self.overview.rules.pipeline;
-        let matched = |path: &Name| {
-            let of_dir = || pipeline.dir_rule(path).map(|rule| &rule.path);
-            let pattern = pipeline.file_rule(path).map(|rule| &rule.path).or_else(of_dir)?;
-            Some(Vec::from_iter(pattern.captures(path).into_iter().map(<[u8]>::to_vec)))
+        let of_dir = || pipeline.dir_rule(path).map(|rule| &rule.path);
+        let pattern = pipeline.file_rule(path).map(|rule| &rule.path).or_else(of_dir)?;
+        Some(Vec::from_iter(pattern.captures(path).into_iter().map(<[u8]>::to_vec)))
+    }
+
+    /// What the table of scans knows beyond the directory itself.
+    fn scan(&mut self) {
+        let (table, path) = (self.overview.scan_table(), String::from_utf8_lossy(&self.path));
+        let is_news = |row: &Row| {
+            row.fired_at.is_some() && (row.late && !row.short || row.state == State::Failed)
         };
-        let own = matched(&self.path).unwrap_or_default();
-        matched(input).map_or(own.is_empty(), |its| its.iter().zip(&own).all(|(a, b)| a == b))
+        if let Some(row) = table.rows.iter().find(|row| row.path == path && is_news(row)) {
+            self.say(format!("{}: {}", row.words(), row.cause.as_deref().unwrap_or_default()));
+        }
     }
 
     /// Follows the longest of these waits of `step`, and says whether there is any.

@@ -1,6 +1,6 @@
 //! The failed tasks behind a file or a step, and the inputs whose errors failed those.
 
-use weir_core::{FailedTask, Generation};
+use weir_core::{FailedTask, Generation, Part};
 
 use super::{Case, FEW};
 use crate::commands::retries;
@@ -17,8 +17,12 @@ impl Case<'_> {
     pub(super) fn failures_of(&mut self, step: &str) {
         let (all, overview) = (self.failed_tasks, self.overview);
         let tasks = all.iter().filter(|it| *it.step == *step && retries::is_awaited(it, overview));
-        let may_be_own =
-            |it: &&FailedTask| it.input.as_ref().is_none_or(|it| self.may_come_from(it));
+        let may_be_own = |it: &&FailedTask| {
+            let id = it.launch.id.as_ref().filter(|_| it.launch.claim.is_some());
+            let matched = id.map(|id| Part::parse(id).map_or(id.clone(), |part| part.dir));
+            let matched = matched.filter(|path| self.captures(path).is_some());
+            it.input.iter().chain(&matched).all(|input| self.may_come_from(input))
+        };
         let tasks = Vec::from_iter(tasks.filter(may_be_own).take(FEW));
         tasks.into_iter().for_each(|task| _ = self.failed_task(task));
     }
