@@ -1,6 +1,6 @@
 //! Where a task's time goes, and which ruled directories it reads, for the [table of scans](weir_core::Scan).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,10 @@ use weir_node::awaiting::Place;
 use weir_node::{Node, wall_ns};
 use weir_rules::{Pattern, Pipeline};
 
-/// Of inputs, directories and retries alike.
+/// Of inputs, failures and retries alike.
 const FEW: usize = 16;
+/// How many scans a task is noted as reading at once, as for a mosaic.
+const MOST_SCANS: usize = 4096;
 const MOST_WAITS: usize = 32;
 /// Waits of one kind that begin this close together are kept as one.
 const MERGED_NS: i64 = 50_000_000;
@@ -42,7 +44,7 @@ struct Notes {
     /// The directory of the last file that it opened.
     last_dir: Option<DirId>,
     /// The ruled directories that its next result is made from, each with the time at which it could begin.
-    scans: Vec<(DirId, i64)>,
+    scans: BTreeMap<DirId, i64>,
     /// Whether it has made a result since it came to them.
     has_result: bool,
 }
@@ -117,14 +119,14 @@ impl Timing {
     /// It has come to a ruled directory that it is a listed reader of.
     pub fn listed(&self, dir: DirId) {
         let mut notes = self.notes.lock();
-        if notes.scans.iter().any(|it| it.0 == dir) {
+        if notes.scans.contains_key(&dir) {
             return;
         }
         if std::mem::take(&mut notes.has_result) {
             notes.scans.clear();
         }
-        if notes.scans.len() < FEW {
-            notes.scans.push((dir, wall_ns()));
+        if notes.scans.len() < MOST_SCANS {
+            notes.scans.insert(dir, wall_ns());
             self.news.change(&self.node, dir, |it| it.at_work += 1);
         }
     }
@@ -160,8 +162,12 @@ impl Timing {
 
     /// A file of its own has committed, which was closed at `closed_ns`.
     pub fn committed(&self, path: &Name, closed_ns: i64) {
-        let has_scans = !self.notes.lock().scans.is_empty();
-        if has_scans && self.node.pipeline().is_result_of(&self.step, path) {
+        let is_news = {
+            let notes = self.notes.lock();
+            // Many outputs of many scans would flood their shards.
+            !notes.scans.is_empty() && (notes.scans.len() <= FEW || !notes.has_result)
+        };
+        if is_news && self.node.pipeline().is_result_of(&self.step, path) {
             self.report(Some(closed_ns), |_| {});
         }
     }

@@ -23,7 +23,7 @@ const LEAST_LATENESS_NS: i64 = 1_000_000_000;
 const SAVED: &str = "logs/scans.record";
 
 pub struct Table {
-    /// In the order in which they fired, and then those that have not, oldest first.
+    /// Those that have fired, in the order of their last inputs, and then the others, oldest first.
     pub rows: Vec<Row>,
     pub totals: Totals,
 }
@@ -82,7 +82,8 @@ impl Overview {
         let order = |row: &&'r ScanRow| {
             let since_ns = row.info.as_ref().map(|info| info.times.filling_since_ns);
             let since_ns = since_ns.filter(|&ns| ns != 0).unwrap_or(i64::MAX);
-            (row.scan.fired_ns.unwrap_or(i64::MAX), since_ns, &row.scan.path)
+            let fired = row.scan.fired_ns.map(|ns| if row.scan.input_ns > 0 { row.scan.input_ns } else { ns });
+            (fired.unwrap_or(i64::MAX), since_ns, &row.scan.path)
         };
         Table { rows: rows.sorted_by_key(order).map(judge).collect(), totals }
     }

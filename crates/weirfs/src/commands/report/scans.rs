@@ -90,7 +90,7 @@ fn columns(rows: &[Row]) -> Markup {
             div.axis { @for moment in moments().next().into_iter().chain(moments().next_back()) { span { (moment) } } }
         }
         p.note {
-            "Each column is the slowest of " (text::count(each, "scan")) ", in the order of their firing, and may be cut off. "
+            "Each column is the slowest of " (text::count(each, "scan")) ", and may be cut off. "
             "A red mark above it stands for one that is short, stuck or failed."
         }
     }
