@@ -26,11 +26,20 @@ pub struct Entry {
 /// The attributes that programs can set. Times count from the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
-    /// Permission bits only.
+    /// Permission bits, and [`Meta::SOCKET`].
     pub mode: u16,
     pub atime_ns: i64,
     pub mtime_ns: i64,
     pub ctime_ns: i64,
+}
+
+impl Meta {
+    /// In the mode of a [`Kind::Pipe`] that is a Unix socket. Only the kernel treats the two differently.
+    pub const SOCKET: u16 = 0o100000;
+
+    pub fn with_permissions(self, permissions: Option<u16>) -> Self {
+        Self { mode: permissions.map_or(self.mode, |it| it | self.mode & Self::SOCKET), ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +47,7 @@ pub enum Kind {
     Dir(DirId),
     Symlink(Symlink),
     File(File),
-    /// A named pipe, which joins the programs of one node.
+    /// A named pipe or a [socket](Meta::SOCKET), which joins the programs of one node.
     Pipe,
 }
 

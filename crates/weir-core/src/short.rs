@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Name, State, Sum};
+use crate::{DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta, Name, State, Sum};
 
 /// With these two, a mark fits in an extended attribute.
 const MOST_LINES: usize = 16;
@@ -91,7 +91,8 @@ impl Entry {
             }
             other => other.clone(),
         };
-        let (inode, meta) = (self.inode, Default::default());
+        let (inode, meta) =
+            (self.inode, Meta { mode: self.meta.mode & Meta::SOCKET, ..Meta::default() });
         Some(Self { inode, version: inode >> 16, maker: None, meta, kind })
     }
 }

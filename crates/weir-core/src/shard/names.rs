@@ -418,7 +418,7 @@ impl Shard {
         let mut entry = self.entry(dir, &name)?;
         let old = entry.meta;
         entry.meta = Meta {
-            mode: change.mode.unwrap_or(entry.meta.mode),
+            mode: entry.meta.with_permissions(change.mode).mode,
             atime_ns: change.atime_ns.unwrap_or(entry.meta.atime_ns),
             mtime_ns: change.mtime_ns.unwrap_or(entry.meta.mtime_ns),
             ctime_ns: change.ctime_ns,

@@ -1,6 +1,6 @@
 //! One name in a listing.
 
-use weir_core::{Entry, Kind, Name};
+use weir_core::{Entry, Kind, Meta, Name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
@@ -8,6 +8,7 @@ pub enum FileKind {
     File,
     Symlink,
     Pipe,
+    Socket,
 }
 
 impl FileKind {
@@ -15,6 +16,7 @@ impl FileKind {
         match entry.kind {
             Kind::Dir(_) => Self::Dir,
             Kind::Symlink(_) => Self::Symlink,
+            Kind::Pipe if entry.meta.mode & Meta::SOCKET != 0 => Self::Socket,
             Kind::Pipe => Self::Pipe,
             Kind::File(_) => Self::File,
         }

@@ -79,7 +79,7 @@ pub(crate) fn file_attr(call: &Call, attributes: Attributes, fuse_ino: Option<u6
         ctime: system_time(meta.ctime_ns),
         crtime: SystemTime::UNIX_EPOCH,
         kind: file_type(kind),
-        perm: meta.mode,
+        perm: meta.mode & 0o7777,
         nlink: links,
         uid: call.fs.owner.0,
         gid: call.fs.owner.1,
@@ -95,6 +95,7 @@ pub(crate) fn file_type(kind: FileKind) -> FileType {
         FileKind::File => FileType::RegularFile,
         FileKind::Symlink => FileType::Symlink,
         FileKind::Pipe => FileType::NamedPipe,
+        FileKind::Socket => FileType::Socket,
     }
 }
 

@@ -170,7 +170,8 @@ impl Filesystem for Edge {
             let made = match kind {
                 FileType::RegularFile => create::mknod(&call, parent.0, name, mode).await,
                 FileType::NamedPipe => make::mkfifo(&call, parent.0, name, mode).await,
-                _ => Err(make::unsupported(&call, parent.0, name, "sockets or devices").await),
+                FileType::Socket => make::mkfifo(&call, parent.0, name, mode | weir_core::Meta::SOCKET).await,
+                _ => Err(make::unsupported(&call, parent.0, name, "devices").await),
             };
             replies::entry(&call, reply, made);
         });

@@ -108,6 +108,9 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
     let generation = match &listed.entry.kind {
         Kind::Dir(dir) => return Row { shard: Some(dir.shard().0), ..plain("directory") },
         Kind::Symlink(_) => return plain("symlink"),
+        Kind::Pipe if listed.entry.meta.mode & weir_core::Meta::SOCKET != 0 => {
+            return plain("socket");
+        }
         Kind::Pipe => return plain("pipe"),
         Kind::File(file) => &file.current,
     };

@@ -277,3 +277,21 @@ mod as_root {
         assert_eq!(cluster.task(2, "image", "cat raw/{old,1}/a.vis").succeeds(), "first\nsecond\n");
     }
 }
+
+#[test]
+fn a_unix_socket_joins_the_programs_of_one_node() {
+    let cluster = Cluster::start(WEIR, "");
+    let code = r#"import multiprocessing, os, socket, stat
+with multiprocessing.Manager() as manager:
+    queue = manager.Queue()
+    child = multiprocessing.Process(target=queue.put, args=(42,))
+    child.start(); child.join()
+    print(queue.get())
+server = socket.socket(socket.AF_UNIX); server.bind("first"); server.listen()
+os.chmod("first", 0o600); os.rename("first", "plug")
+socket.socket(socket.AF_UNIX).connect("plug")"#;
+    let line = format!("mkdir tmp; TMPDIR=$PWD/tmp python3 -c '{code}'");
+    assert_eq!(cluster.task(0, "job", &line).succeeds(), "42\n");
+    let line = "find . -type s; stat -c %A plug; rm plug; ls -A . tmp";
+    assert_eq!(cluster.task(1, "job", line).succeeds(), "./plug\nsrw-------\n.:\ntmp\n\ntmp:\n");
+}

@@ -352,3 +352,25 @@ fn an_incremental_tar_has_a_file_that_was_renamed_into_place() {
     cluster.task(0, "w", "mv next d/a").succeeds();
     assert_eq!(cluster.task(0, "r", tar).succeeds(), "new\n");
 }
+
+/// As jobs that share a cache of compiled functions do.
+#[test]
+fn tasks_on_three_nodes_rename_their_own_files_to_the_same_names_at_once() {
+    let cluster = Cluster::start(WEIR, "steps.job.handles_errors = true");
+    let code = r#"import os, sys, time
+sync, own = os.environ["SCRATCH"], sys.argv[1]
+for name in range(10):
+    open(f"{name}.{own}", "w").write(own)
+    open(f"{sync}/{name}.{own}", "w").close()
+    while not all(os.path.exists(f"{sync}/{name}.{n}") or os.path.exists(f"{sync}/{n}") for n in "012"):
+        time.sleep(0.0005)
+    while os.path.exists(f"{name}.{own}"):
+        began = time.monotonic()
+        try: os.replace(f"{name}.{own}", str(name))
+        except OSError: assert time.monotonic() - began >= 2, "it was refused without a wait""#;
+    let line = |node| format!("trap 'touch $SCRATCH/{node}' EXIT; python3 -c '{code}' {node}");
+    let tasks = [0, 1, 2].map(|node| cluster.task(node, "job", &line(node)));
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    let names = cluster.task(0, "check", "cat {0..9} | tr 12 00; ls | wc -l").succeeds();
+    assert_eq!(names, "000000000010\n");
+}

@@ -29,10 +29,9 @@ const CALLS: &str = "chmod chown ftruncate link mkdir mkfifo mknod open posix_fa
 
 /// A case may fail if its name holds one of these.
 const EXCUSED: &[&str] = &[
-    // No sockets or devices.
+    // No devices.
     "::block",
     "::char",
-    "::socket",
     // A hard link has an inode of its own, a pipe cannot have one, and a directory counts as one link.
     "^link::changed_ctime_success",
     "^link::remove_link",

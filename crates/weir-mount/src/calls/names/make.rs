@@ -55,7 +55,7 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     }
 }
 
-/// The kernel carries a pipe's bytes itself.
+/// The kernel carries the bytes of a pipe or a socket itself.
 pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
     notes::will_add(call, &place).await?;

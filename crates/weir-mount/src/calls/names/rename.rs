@@ -1,6 +1,7 @@
 //! `rename`.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use weir_core::{Entry, Generation, Kind, Name, Over, Rename, Shape, State, Sum};
 use weir_node::awaiting::Place;
@@ -18,11 +19,33 @@ use crate::error::{Error, Result, Why};
 use crate::growing::file::Hold;
 use crate::ids::inode::Key;
 
+/// For how long a rename goes on waiting for other nodes' files to commit under its new name.
+const RACE_LIMIT: Duration = Duration::from_secs(2);
+
+/// Jobs that share a cache all rename their own files to one name. If another node's has come there since this
+/// one looked, it waits for that as if it had seen it.
 pub(crate) async fn rename(
     call: &Call,
     from: (u64, Name),
     to: (u64, Name),
     no_replace: bool,
+) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let mut is_overtaken = false;
+        match try_rename(call, from.clone(), to.clone(), no_replace, &mut is_overtaken).await {
+            Err(_) if is_overtaken && began.elapsed() < RACE_LIMIT => {}
+            ended => return ended,
+        }
+    }
+}
+
+async fn try_rename(
+    call: &Call,
+    from: (u64, Name),
+    to: (u64, Name),
+    no_replace: bool,
+    is_overtaken: &mut bool,
 ) -> Result<()> {
     let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
@@ -31,7 +54,11 @@ pub(crate) async fn rename(
     Box::pin(taking::will_rename(call, &from, &to, no_replace)).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let mut entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
-    let (replaced, _replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
+    let replaced = current_entry::held_entry(call, &to, !no_replace).await;
+    // One with no rule commits for this wait if it is closed, which a busy node may be slow to do.
+    *is_overtaken = matches!(replaced, Err(Error { why: Why::Busy, .. }))
+        && call.fs.node.pipeline().commits_for_a_look(&to.path);
+    let (replaced, _replaced_hold) = replaced?;
     let replaced = replaced.filter(|_| !no_replace);
     if replaced.as_ref().is_some_and(|it| hard_links::is_same_file(call, &entry, it)) {
         return Ok(());
@@ -71,8 +98,13 @@ pub(crate) async fn rename(
         hard_links::keep_twins(call, of, hold.growing()).await?;
     } else {
         // Another node may have put something else under the name since this one looked.
-        entry =
-            move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut below, &mut terms).await?;
+        let moved =
+            move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut below, &mut terms).await;
+        if entry.file().is_some() && matches!(moved, Err(Error { why: Why::Busy, .. })) {
+            call.logged(&to.path, call.fs.node.sync(weir_core::Topic::Dir(to.dir))).await?;
+            *is_overtaken = true;
+        }
+        entry = moved?;
         call.fs.inodes.named(to.clone(), &entry);
     }
     call.fs

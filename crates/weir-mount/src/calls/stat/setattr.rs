@@ -170,7 +170,7 @@ impl FileNode {
 }
 
 fn apply(meta: &mut Meta, change: MetaChange) {
-    meta.mode = change.mode.unwrap_or(meta.mode);
+    *meta = meta.with_permissions(change.mode);
     meta.atime_ns = change.atime_ns.unwrap_or(meta.atime_ns);
     meta.mtime_ns = change.mtime_ns.unwrap_or(meta.mtime_ns);
     meta.ctime_ns = wall_ns();

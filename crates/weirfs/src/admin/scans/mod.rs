@@ -82,7 +82,10 @@ impl Overview {
         let order = |row: &&'r ScanRow| {
             let since_ns = row.info.as_ref().map(|info| info.times.filling_since_ns);
             let since_ns = since_ns.filter(|&ns| ns != 0).unwrap_or(i64::MAX);
-            let fired = row.scan.fired_ns.map(|ns| if row.scan.input_ns > 0 { row.scan.input_ns } else { ns });
+            let fired = row
+                .scan
+                .fired_ns
+                .map(|ns| if row.scan.input_ns > 0 { row.scan.input_ns } else { ns });
             (fired.unwrap_or(i64::MAX), since_ns, &row.scan.path)
         };
         Table { rows: rows.sorted_by_key(order).map(judge).collect(), totals }
