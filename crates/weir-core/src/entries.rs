@@ -129,6 +129,7 @@ impl Trace {
             inode,
             version: 0,
             maker: None,
+            store: None,
             meta,
             kind: Kind::File(File { current, previous: None }),
         }

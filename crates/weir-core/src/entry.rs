@@ -21,6 +21,9 @@ pub struct Entry {
     /// For a file without a name, the attempt that it is [spared](crate::LeftoverOp::Spare) from.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub maker: Option<Box<Attempt>>,
+    /// For a store: a generation with no bytes of its own, which stands for the whole tree.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub store: Option<Box<Generation>>,
 }
 
 /// The attributes that programs can set. Times count from the Unix epoch.
@@ -551,7 +554,7 @@ impl Entry {
 
     /// The same, wherever it is.
     pub fn record(&self, id: GenId) -> Option<&Generation> {
-        self.generations().find(|generation| generation.id == id)
+        self.generations().chain(self.store()).find(|generation| generation.id == id)
     }
 }
 
@@ -567,6 +570,8 @@ pub(crate) struct PackedEntry<K> {
     gaps_ns: [i64; 2],
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     maker: Option<Box<Attempt>>,
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    store: Option<Box<Generation>>,
 }
 
 impl Pack for Entry {
@@ -579,6 +584,7 @@ impl Pack for Entry {
             meta: Meta { mode, atime_ns, mtime_ns, ctime_ns },
             ref kind,
             ref maker,
+            ref store,
         } = *self;
         let gaps_ns = [ctime_ns, atime_ns].map(|ns| mtime_ns.wrapping_sub(ns));
         PackedEntry {
@@ -589,14 +595,15 @@ impl Pack for Entry {
             age: version.wrapping_sub(inode >> 16),
             gaps_ns,
             maker: maker.clone(),
+            store: store.clone(),
         }
     }
 
     fn from_form(form: Self::Form) -> Self {
-        let PackedEntry { mtime_ns, mode, inode, kind, age, gaps_ns, maker } = form;
+        let PackedEntry { mtime_ns, mode, inode, kind, age, gaps_ns, maker, store } = form;
         let [ctime_ns, atime_ns] = gaps_ns.map(|gap_ns| mtime_ns.wrapping_sub(gap_ns));
         let meta = Meta { mode, atime_ns, mtime_ns, ctime_ns };
-        Self { inode, version: age.wrapping_add(inode >> 16), meta, kind, maker }
+        Self { inode, version: age.wrapping_add(inode >> 16), meta, kind, maker, store }
     }
 }
 

@@ -87,11 +87,12 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    /// `None` unless `entry`, which is at `path`, is a file that has committed.
+    /// `None` unless `entry`, which is at `path`, is a file or a store that has committed.
     pub fn new(path: Name, entry: Entry) -> Option<Self> {
         let is_condensed = entry.is_condensed();
-        let crate::Kind::File(crate::File { current: mut output, .. }) = entry.kind else {
-            return None;
+        let mut output = match entry.kind {
+            crate::Kind::File(file) => file.current,
+            _ => *entry.store?,
         };
         output.state.sum()?;
         output.made_from.sort_unstable();

@@ -56,6 +56,7 @@ mod short;
 mod slow;
 mod standby;
 mod standing;
+mod store;
 mod task;
 mod view;
 
@@ -94,6 +95,7 @@ pub use short::{Mark, Quorum, Shortfall};
 pub use slow::{Effort, Slowness};
 pub use standby::{Standby, StandbyEffect};
 pub use standing::{Commit, GenStanding};
+pub use store::*;
 pub use task::*;
 pub use view::{DirView, Lacks};
 pub use weir_rules::Copies;

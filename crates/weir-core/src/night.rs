@@ -58,12 +58,16 @@ pub struct Work {
     pub held_for: Option<Attempt>,
 }
 
-/// What decides whether a directory under `"exit"` can stand for the one whose place it has taken.
+/// What decides whether a directory under `"exit"` can stand for the one whose place it has taken, and which store
+/// it belongs to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// Another task of its maker's step has added to it, so one repeat does not fill it again.
     pub is_shared: bool,
     pub remake: Option<Box<Remake>>,
+    /// See [`DirInfo::store`].
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub(crate) store: Option<Box<crate::InStore>>,
 }
 
 /// A task has put a directory in place of one that it alone had filled. Once it has succeeded, the new one gets
@@ -157,7 +161,8 @@ impl DirInfo {
     /// Whether it has fired under the rule of `path`, and is whole. One that has just been renamed to there
     /// still shows how it fared under its old rule.
     pub fn is_complete_at(&self, path: &Name) -> bool {
-        self.fired && !self.is_broken() && self.path == *path
+        let is_whole = || self.fired && !self.is_broken();
+        self.head().map_or_else(is_whole, |it| it.state.sum().is_some()) && self.path == *path
     }
 
     /// Whether a member that it needs has failed, or has been taken away since it fired.

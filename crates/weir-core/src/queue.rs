@@ -241,6 +241,7 @@ impl Version {
     pub fn of(entry: &Entry) -> Self {
         match &entry.kind {
             Kind::File(file) => Self::of_file(file.current.id),
+            Kind::Dir(_) if let Some(whole) = entry.store() => Self::of_file(whole.id),
             Kind::Dir(dir) => Self(digest(!dir.maker.0, [&dir.serial.to_le_bytes()[..]])),
             Kind::Symlink(_) | Kind::Pipe => Self(entry.inode),
         }

@@ -315,6 +315,7 @@ pub enum ShardOp {
     Split(crate::SplitId, crate::SplitOp),
     /// For the [table of scans](crate::Scan).
     Readers(DirId, Box<crate::Readers>),
+    Store(Box<crate::StoreOp>),
 }
 
 /// What a lock covers.
@@ -393,6 +394,7 @@ impl Create {
             inode: self.inode.unwrap_or_default(),
             version: 0,
             maker: None,
+            store: None,
             meta: self.meta,
             kind,
         }
@@ -821,6 +823,7 @@ pub enum Outcome {
     Workers(Vec<(crate::NodeId, u32)>),
     Scans(Box<crate::ScanPage>),
     Harvest(Box<crate::Harvest>),
+    Pages(Vec<crate::StorePage>),
 }
 
 /// When a lock was granted, in versions of its shard.

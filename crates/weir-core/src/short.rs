@@ -75,7 +75,7 @@ impl Generation {
 impl Entry {
     /// See [`Generation::is_left_out`].
     pub fn is_left_out(&self) -> bool {
-        self.file().is_some_and(|file| file.current.is_left_out)
+        self.member().is_some_and(|member| member.is_left_out)
     }
 
     /// An entry with only its inode and its kind, unless a listed reader's listing leaves it out.
@@ -93,7 +93,7 @@ impl Entry {
         };
         let (inode, meta) =
             (self.inode, Meta { mode: self.meta.mode & Meta::SOCKET, ..Meta::default() });
-        Some(Self { inode, version: inode >> 16, maker: None, meta, kind })
+        Some(Self { inode, version: inode >> 16, maker: None, store: None, meta, kind })
     }
 }
 

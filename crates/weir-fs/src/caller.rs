@@ -25,6 +25,7 @@ pub trait Caller {
         self.step().is_some_and(is_listed)
     }
     fn identity(&self) -> &Identity;
+    fn stores(&self) -> &crate::stores::Stores;
     /// Whether it is among the writers of a file that grows on its node.
     fn is_writing(&self, entry: &Entry) -> bool;
     /// Whether its task made `entry`, or is writing it.
@@ -59,7 +60,7 @@ pub trait Caller {
         &self,
         dir: DirId,
         path: &Name,
-        look: impl Fn(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send + Sync,
     ) -> impl Future<Output = Result<R>>;
     /// What is at a place now.
     fn entry_at(&self, place: &Place) -> impl Future<Output = Result<Option<Entry>>> {

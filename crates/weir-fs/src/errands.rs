@@ -21,6 +21,9 @@ pub(crate) fn may_bring_debt(request: &Request) -> bool {
     if let Request::Shard(_, Saving(SavingOp::Add(errands))) = request {
         return errands.iter().any(|errand| errand.only_with.is_none());
     }
+    if let Request::Shard(_, ShardOp::Store(op)) = request {
+        return matches!(**op, weir_core::StoreOp::Seal { .. } | weir_core::StoreOp::Accept { .. });
+    }
     matches!(
         request,
         Request::Shard(

@@ -138,6 +138,12 @@ pub enum Why {
     SizeUnknown,
     #[error("{0}; trying again will find what has the name now")]
     Stale(&'static str),
+    #[error("its store has changed since this task looked into it; run the task again")]
+    StoreChanged,
+    #[error("another task is making a version of its store")]
+    StoreBusy,
+    #[error("only a task can change a store; run the program under `weir run`")]
+    StoreNeedsTask,
     #[error("weir has no {0}")]
     Unsupported(&'static str),
     #[error("{0}")]
@@ -202,6 +208,8 @@ impl Why {
             | Self::Rewrite
             | Self::Complete
             | Self::TooBig
+            | Self::StoreBusy
+            | Self::StoreNeedsTask
             | Self::Refused(Refusal::Fired) => Harm::LostChange,
             Self::Interrupted
             | Self::Failed(_)
@@ -227,6 +235,7 @@ impl Why {
             | Self::Unidentified
             | Self::SizeUnknown
             | Self::Stale(_)
+            | Self::StoreChanged
             | Self::Refused(_) => Harm::LostInput,
         }
     }
@@ -239,10 +248,12 @@ impl Why {
             Self::Freed | Self::Unmet(awaiting::Why::Forgotten) => libc::ENODATA,
             Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled) => libc::ENOENT,
             Self::Unmet(StepTroubled(_) | WaitLimit(_) | Undecided) => libc::ETIMEDOUT,
-            Self::Stale(_) | Self::Outdated => libc::ESTALE,
+            Self::Stale(_) | Self::Outdated | Self::StoreChanged => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
-            Self::Busy | Self::OfOtherStep | Self::OfAttempt | Self::OfKin(_) => libc::EBUSY,
+            Self::Busy | Self::OfOtherStep | Self::OfAttempt | Self::OfKin(_) | Self::StoreBusy => {
+                libc::EBUSY
+            }
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::ReadOnlyInput => libc::EACCES,
             Self::TooBig => libc::EFBIG,
@@ -254,7 +265,7 @@ impl Why {
             | Self::NoRoom
             | Self::TooManyGrowing(_)
             | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
-            Self::Refused(Refusal::Fired) => libc::EPERM,
+            Self::Refused(Refusal::Fired) | Self::StoreNeedsTask => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
             Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,
@@ -338,7 +349,8 @@ impl From<WriteError> for Why {
 /// The rule that bears on `path`, for a line in the log.
 pub fn describe_rule(pipeline: &Pipeline, path: &Name) -> String {
     let dir_rule = |path| pipeline.dir_rule(path).map(ToString::to_string);
-    (pipeline.file_rule(path).map(ToString::to_string))
+    (pipeline.store_top(path).and_then(dir_rule))
+        .or_else(|| pipeline.file_rule(path).map(ToString::to_string))
         .or_else(|| dir_rule(path))
         .or_else(|| dir_rule(path.split().0))
         .unwrap_or_else(|| "no rule".into())

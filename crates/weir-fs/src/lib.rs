@@ -24,6 +24,7 @@ mod removals;
 mod replacing;
 mod restore;
 pub mod stat;
+pub mod stores;
 mod task;
 mod trees;
 mod views;

@@ -108,7 +108,7 @@ impl<H: Host> Fs<H> {
     }
 
     /// [`weir_core::DirInfo::made_at`], for a directory that is about to be made.
-    async fn made_at(&self, path: &Name) -> u64 {
+    pub(crate) async fn made_at(&self, path: &Name) -> u64 {
         if self.pipeline().dir_rule(path).is_some_and(|rule| rule.commit == DirCommit::Exit) {
             self.sync(Topic::Roster).await;
         }

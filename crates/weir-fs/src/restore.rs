@@ -15,6 +15,7 @@ use weir_core::{
 use weir_rules::{DirCommit, FileCommit, FileRule};
 
 use crate::awaiting::are_committed;
+use crate::stores::Stores;
 use crate::{Fs, Host, Walked};
 
 const AT_ONCE: usize = 64;
@@ -37,6 +38,8 @@ pub struct Leftovers {
     /// Whether the log has anything that they have [`Taken`].
     pub has_taken: bool,
     directories: Vec<(DirId, Name, Attempt)>,
+    /// The failed stores, with their paths.
+    pub stores: Vec<(DirId, Name)>,
 }
 
 impl<H: Host> Fs<H> {
@@ -142,8 +145,23 @@ impl<H: Host> Fs<H> {
         &self,
         step: &str,
         attempt: Attempt,
+        own: &Stores,
     ) -> Result<Option<Name>, Refusal> {
-        let Leftovers { names, mut directories, .. } = self.leftovers(step, attempt).await?;
+        let Leftovers { mut names, mut directories, stores, .. } =
+            self.leftovers(step, attempt).await?;
+        for (top, path) in stores {
+            let rule = self.pipeline().rule_of_store(&path).cloned();
+            // Other tasks' work in such a one stays, so its files are taken back one by one.
+            if rule.is_some_and(|it| {
+                it.commit != DirCommit::Maker && it.writer.as_deref() == Some(step)
+            }) {
+                own.will_change(self, Some(attempt), top, false).await.ok();
+                continue;
+            }
+            own.restore(self, attempt, top, &path).await?;
+            names.retain(|it| !it.path.is_within(&path));
+            directories.retain(|(_, it, _)| !it.is_within(&path));
+        }
         let mut verdicts = Verdicts { node: self, known: BTreeMap::new() };
         let (mut going, mut missed) = (Vec::new(), None);
         for found in names {
@@ -177,6 +195,7 @@ impl<H: Host> Fs<H> {
             let is_shared = (self.pipeline().dir_rule(&path))
                 .is_some_and(|rule| !matches!(rule.commit, DirCommit::After(_)));
             if !is_shared
+                && self.pipeline().rule_of_store(&path).is_none()
                 && verdicts.of(maker).await? == Verdict::Goes
                 && let Ok((dir, entry)) = self.resolve_below(top, rest, true).await
                 && entry.kind == Kind::Dir(child)
@@ -270,6 +289,8 @@ impl<H: Host> Fs<H> {
             all.names.extend(names.filter(|it| it.entry.left_by().iter().any(is_tonights)));
             all.directories
                 .extend(page.directories.into_iter().filter(|(.., maker)| is_tonights(maker)));
+            let stores = page.stores.into_iter().filter(|(.., task)| is_tonights(task));
+            all.stores.extend(stores.map(|(top, path, _)| (top, path)));
             all.has_taken |= !page.taken.is_empty();
         }
         Ok(all)

@@ -58,8 +58,10 @@ impl<H: Host> Fs<H> {
         sync: bool,
     ) -> Result<(DirId, Entry), Missing> {
         let meta = Meta { mode: 0o755, ..Meta::default() };
-        let mut found =
-            (top, Entry { inode: 1, version: 0, maker: None, meta, kind: Kind::Dir(top) });
+        let mut found = (
+            top,
+            Entry { inode: 1, version: 0, maker: None, store: None, meta, kind: Kind::Dir(top) },
+        );
         let mut last: &[u8] = b"";
         for name in path.split(|&byte| byte == b'/') {
             if matches!(name, b"" | b".") {

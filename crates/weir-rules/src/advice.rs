@@ -19,6 +19,9 @@ impl Pipeline {
                 (DirCommit::Exit, Some(writer)) => {
                     format!("That ends when {}", self.end_of(writer))
                 }
+                (commit, _) if rule.is_store => {
+                    format!("That ends when the store commits, {commit}")
+                }
                 (commit, _) => format!("That ends when its rule fires {commit}"),
             });
         }

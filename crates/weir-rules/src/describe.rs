@@ -8,7 +8,10 @@ use crate::{Copies, DirCommit, DirRule, FileCommit, FileRule, Keep, Retry, Strea
 
 impl Display for FileRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "{}: commits {}", self.path, self.commit)?;
+        match self.is_store {
+            true => write!(f, "{}: is a store", self.path)?,
+            false => write!(f, "{}: commits {}", self.path, self.commit)?,
+        }
         steps(f, &self.writer, &self.readers, &self.stream)?;
         if !self.poll.is_empty() {
             write!(f, "; polled by {}", printable(&self.poll.join(", ")))?;
@@ -35,7 +38,8 @@ impl Display for FileRule {
 
 impl Display for DirRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/: fires {}", self.path, self.commit)?;
+        let verb = if self.is_store { "commits" } else { "fires" };
+        write!(f, "{}/: {verb} {}", self.path, self.commit)?;
         if let Some(crate::Short { at_least, deadline }) = self.short {
             write!(f, ", or {} after {at_least} have", humantime::format_duration(deadline))?;
         }
@@ -69,6 +73,7 @@ impl Display for DirCommit {
             }
             DirCommit::Exit => f.write_str("when its writer step succeeds"),
             DirCommit::After(paths) => write!(f, "after {}", joined(paths)),
+            DirCommit::Maker => f.write_str("when the task that made it succeeds"),
         }
     }
 }

@@ -71,6 +71,7 @@ impl Pipeline {
             upwards
                 .take_while(|top| !top.is_empty())
                 .find_map(|top| Some((top, self.file_rule(top)?)))
+                .filter(|(_, rule)| !rule.is_store)
         };
         std::iter::successors(nearest(path), move |(top, rule)| {
             rule.path.last_name().contains('*').then(|| nearest(split(top).0))?
@@ -231,7 +232,7 @@ impl Pipeline {
                     let counted = matching.clone().unwrap_or_else(Pattern::any_name);
                     *top == dir && rule.path.matches_only_children_like(dir, &counted)
                 }
-                DirCommit::Exit | DirCommit::After(_) => {
+                DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => {
                     let writers = above.writer.as_ref().zip(rule.writer.as_ref());
                     *top == dir || writers.is_none_or(|(one, other)| one == other)
                 }

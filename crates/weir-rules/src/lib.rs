@@ -24,6 +24,7 @@ mod schema;
 mod short;
 mod size;
 mod slips;
+mod stores;
 mod template;
 mod write_toml;
 

@@ -121,6 +121,8 @@ pub struct FileRule {
     // cannot be made again. See journal/three-copies.md.
     pub copies: Copies,
     pub wait_limit: Option<Duration>,
+    /// It is one half of a store's rule, which [`Pipeline::stores`] pairs with the other.
+    pub is_store: bool,
 }
 
 /// When a file is complete. Counts and lists are never zero or empty.
@@ -171,6 +173,11 @@ pub struct DirRule {
     /// Only with [`DirCommit::Files`].
     pub short: Option<crate::Short>,
     pub wait_limit: Option<Duration>,
+    // Off by default, since nothing in a store can be read before all of it can. With it, a tree is counted,
+    // freed and saved as one file is. Turn it on for MeasurementSets and zarr arrays. See
+    // journal/a-store-is-one-file.md.
+    /// Each folder that it matches is one thing, with all that is in it.
+    pub is_store: bool,
 }
 
 /// When a directory is complete. Counts and lists are never zero or empty.
@@ -183,12 +190,18 @@ pub enum DirCommit {
     },
     Exit,
     After(Vec<Template>),
+    /// For a store: when the task that made it succeeds.
+    Maker,
 }
 
 impl Pipeline {
     /// The first file rule that matches `path`.
     pub fn file_rule(&self, path: &[u8]) -> Option<&FileRule> {
-        self.files.iter().find(|rule| rule.path.matches(path))
+        let is_store = match self.store_top(path) {
+            Some(top) if top.len() < path.len() => return None,
+            top => top.is_some(),
+        };
+        self.files.iter().find(|rule| rule.is_store == is_store && rule.path.matches(path))
     }
 
     /// The path whose commit frees a file at `path`.
@@ -224,7 +237,7 @@ impl Pipeline {
         if self.files.iter().all(|rule| rule.save_to.is_none()) {
             return None;
         }
-        self.nearest_file_rule(path)
+        self.nearest_file_rule(path).filter(|rule| !rule.is_store)
     }
 
     pub(crate) fn nearest_file_rule(&self, path: &[u8]) -> Option<&FileRule> {
@@ -258,12 +271,19 @@ impl Pipeline {
 
     /// The first directory rule that matches `path`.
     pub fn dir_rule(&self, path: &[u8]) -> Option<&DirRule> {
+        self.first_dir_rule(path).filter(|_| !self.is_inside_store(path))
+    }
+
+    pub(crate) fn first_dir_rule(&self, path: &[u8]) -> Option<&DirRule> {
         self.directories.iter().find(|rule| rule.path.matches(path))
     }
 
     /// Whether a closed file at `path` commits for another task that waits for it. Its task may not be done with it, so
     /// nothing may fire or be freed on that.
     pub fn commits_for_a_look(&self, path: &[u8]) -> bool {
+        if self.is_inside_store(path) {
+            return true;
+        }
         self.file_rule(path).is_none()
             && self.dir_rule(crate::path::split(path).0).is_none()
             && (self.awaiting(path).next().is_none()
@@ -285,7 +305,8 @@ impl Pipeline {
 
     /// Whether `dir` has a directory rule, or some file rule can match a direct child of it.
     pub fn rules_children(&self, dir: &[u8]) -> bool {
-        self.dir_rule(dir).is_some() || self.rules_in(dir).next().is_some()
+        (self.dir_rule(dir).is_some() || self.rules_in(dir).next().is_some())
+            && self.store_top(dir).is_none()
     }
 
     /// The `writer` of each rule that lists `step` as a reader and can match `dir` itself or
@@ -406,6 +427,7 @@ impl DirRule {
             DirCommit::Files { matching: None, .. } | DirCommit::Exit | DirCommit::After(_) => {
                 !hidden
             }
+            DirCommit::Maker => false,
         }
     }
 }

@@ -37,7 +37,13 @@ const DIR_KEYS: &[&str] = &[
     "wait_limit",
     "at_least",
     "deadline",
+    "store",
+    "keep",
+    "save_to",
+    "copies",
 ];
+/// Those that a directory rule has only for stores.
+pub(crate) const STORE_KEYS: [&str; 3] = ["keep", "save_to", "copies"];
 const QUOTED_FLAGS: &[&str] = &["true", "false", "yes", "no"];
 const MAX_STEP_NAME_BYTES: usize = 255;
 /// Far longer than any run, and short enough to add to any clock's reading.
@@ -57,10 +63,18 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
         draft.pipeline.files.push(file_rule(&table)?);
         draft.file_spans.push(table.require("path")?.span.clone());
     }
+    let mut stores = 0;
     for node in rules(&root, "directories")? {
         let table = node.table("a directory rule", DIR_KEYS)?;
-        draft.pipeline.directories.push(dir_rule(&table)?);
-        draft.dir_spans.push(table.require("path")?.span.clone());
+        let (rule, span) = (dir_rule(&table)?, &table.require("path")?.span);
+        if rule.is_store {
+            let whole = file_keys(&table, rule.path.clone(), FileCommit::Exit.into())?;
+            draft.pipeline.files.insert(stores, FileRule { is_store: true, ..whole });
+            draft.file_spans.insert(stores, span.clone());
+            stores += 1;
+        }
+        draft.pipeline.directories.push(rule);
+        draft.dir_spans.push(span.clone());
     }
     draft.warnings = crate::slips::find(&draft);
     Ok(draft)
@@ -137,8 +151,13 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
             "\"{path}\" is a directory; write \"{path}/*\" for the files in it, or use [[directories]]"
         )));
     }
-    let readers = table.read("readers", step_names)?.unwrap_or_default();
     let commit = table.read("commit", |node| file_commit(node, &path))?;
+    file_keys(table, path, commit)
+}
+
+/// Reads the keys that a store has in common with a file.
+fn file_keys(table: &Table, path: Pattern, commit: Option<FileCommit>) -> Result<FileRule, Fault> {
+    let readers = table.read("readers", step_names)?.unwrap_or_default();
     let (keep, any_version) =
         table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default();
     Ok(FileRule {
@@ -156,6 +175,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         separate: table.read("separate", Node::flag)?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
+        is_store: false,
         path,
         readers,
     })
@@ -181,6 +201,7 @@ fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
     }
     let mut rule = DirRule {
         short: None,
+        is_store: table.read("store", Node::flag)?.unwrap_or_default(),
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
@@ -189,8 +210,32 @@ fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
         readers,
         commit,
     };
+    check_store(table, &rule)?;
     rule.short = short(table, &rule)?;
     Ok(rule)
+}
+
+fn check_store(table: &Table, rule: &DirRule) -> Result<(), Fault> {
+    let refuse = |key: &str, why: &str| table.get(key).map_or(Ok(()), |it| Err(it.fault(why)));
+    if !rule.is_store {
+        let why =
+            "that is for a folder which is one thing; add store = true, or put it on a file rule";
+        STORE_KEYS.iter().try_for_each(|key| refuse(key, why))?;
+        return match rule.commit {
+            DirCommit::Maker => refuse("commit", "only a store has one maker; add store = true"),
+            _ => Ok(()),
+        };
+    }
+    if rule.path.is_root() || rule.path.last_name() == "**" {
+        refuse("path", "a store needs a name of its own, such as \"cal/*.ms\"")?;
+    }
+    if rule.writer.is_none() {
+        refuse("store", "a store is made by the tasks of one step; add \"writer\"")?;
+    }
+    if rule.stream != Stream::Off {
+        refuse("stream", "a store is read only once it has committed; remove \"stream\"")?;
+    }
+    refuse("at_least", "a store is whole or has failed; put this on the directory above it")
 }
 
 fn short(table: &Table, rule: &DirRule) -> Result<Option<Short>, Fault> {
@@ -211,7 +256,7 @@ fn short(table: &Table, rule: &DirRule) -> Result<Option<Short>, Fault> {
         _ => AtLeast::Files(node.count()?),
     };
     let problem: String = match (&rule.commit, at_least) {
-        (DirCommit::Exit | DirCommit::After(_), _) => {
+        (DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker, _) => {
             "\"at_least\" is part of a count, so it needs commit = { files = N }".into()
         }
         (DirCommit::Files { count, .. }, AtLeast::Files(least)) if least > *count => {
@@ -347,7 +392,10 @@ fn dir_commit(node: &Node, path: &Pattern) -> Result<DirCommit, Fault> {
     const WHAT: &str = "a directory's commit";
     match &node.value {
         Value::Text(word) if word == "exit" => Ok(DirCommit::Exit),
-        Value::Text(word) => Err(unknown_word(node, WHAT, word, &["exit"], &["files", "after"])),
+        Value::Text(word) if word == "maker" => Ok(DirCommit::Maker),
+        Value::Text(word) => {
+            Err(unknown_word(node, WHAT, word, &["exit", "maker"], &["files", "after"]))
+        }
         Value::Table(_) => {
             let table = node.table(WHAT, &["files", "matching", "after"])?;
             match (table.get("files"), table.get("matching"), table.get("after")) {

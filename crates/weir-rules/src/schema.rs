@@ -133,6 +133,7 @@ fn dir_rule() -> Value {
         "description": "When the directory is complete.",
         "oneOf": [
             word("exit", "When the writer step has succeeded."),
+            word("maker", "For a store: when the writer step's task that made it succeeds."),
             table(&["files", "matching"], json!({
                 "files": count("When this many matching files are committed."),
                 "matching": text("The names that count or, after a !, those that do not."),
@@ -150,6 +151,16 @@ fn dir_rule() -> Value {
         "type": ["number", "string"],
         "exclusiveMinimum": 0,
     });
+    keys["store"] = json!({
+        "description": "The whole tree is one file, such as a MeasurementSet or a zarr array. \
+            Only then may the rule have keep, copies and save_to.",
+        "type": "boolean",
+        "default": false,
+    });
+    let of_files = file_rule();
+    for key in crate::read_toml::STORE_KEYS {
+        keys[key] = of_files["properties"][key].clone();
+    }
     table(&["path", "commit"], keys)
 }
 

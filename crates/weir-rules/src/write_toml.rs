@@ -17,9 +17,10 @@ impl Pipeline {
             .steps
             .iter()
             .map(|(name, step)| section(&format!("[steps.{}]", key(name)), step_lines(step)));
-        let files = self.files.iter().map(|rule| section("[[files]]", file_lines(rule)));
-        let directories =
-            self.directories.iter().map(|rule| section("[[directories]]", dir_lines(rule)));
+        let files = self.files.iter().filter(|rule| !rule.is_store);
+        let files = files.map(|rule| section("[[files]]", file_lines(rule)));
+        let directories = (self.directories.iter())
+            .map(|rule| section("[[directories]]", dir_lines(rule, self.keeping_of(rule))));
         steps.chain(files).chain(directories).collect::<Vec<_>>().join("\n")
     }
 }
@@ -75,7 +76,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
     lines
 }
 
-fn dir_lines(rule: &DirRule) -> Vec<Line> {
+fn dir_lines(rule: &DirRule, store: Option<&FileRule>) -> Vec<Line> {
     let commit = match &rule.commit {
         DirCommit::Files { count, matching } => match matching.as_ref().map(Pattern::as_str) {
             None => format!("{{ files = {count} }}"),
@@ -83,6 +84,7 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
         },
         DirCommit::Exit => string("exit"),
         DirCommit::After(paths) => after(paths),
+        DirCommit::Maker => string("maker"),
     };
     let mut lines =
         shared_lines(&rule.path, &rule.writer, &rule.readers, Some(commit), &rule.stream);
@@ -93,6 +95,11 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
         };
         let deadline = string(&humantime::format_duration(deadline).to_string());
         lines.extend([("at_least", Some(at_least)), ("deadline", Some(deadline))]);
+    }
+    if let Some(store) = store {
+        lines.push(("store", Some("true".into())));
+        let is_kept = |line: &Line| crate::read_toml::STORE_KEYS.contains(&line.0);
+        lines.extend(file_lines(store).into_iter().filter(is_kept));
     }
     lines.extend([await_folders(rule.await_folders), time("wait_limit", rule.wait_limit)]);
     lines

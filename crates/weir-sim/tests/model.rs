@@ -66,6 +66,15 @@ fn no_input_is_freed_without_its_outputs_in_two_hundred_runs_of_tasks() {
     (0..4).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed)));
 }
 
+#[test]
+fn every_reader_of_a_store_sees_one_whole_version_in_a_hundred_runs() {
+    let run =
+        |seed| model::stores::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    let versions: usize = (0..100).into_par_iter().map(|seed| run(seed).commits).sum();
+    assert!(versions > 700, "only {versions} versions were read");
+    (0..4).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
 /// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md
 #[test]
 fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {

@@ -16,6 +16,8 @@ pub enum Duty {
     Run,
     /// Look for all that fails it whatever its status, while none of its files has heard of its end.
     Check,
+    /// Have each store that it has changed commit with its last file.
+    SealStores,
     /// Commit its files, or fail them. An attempt's are only sealed.
     EndFiles,
     /// Gather the [`Evidence`].
@@ -24,7 +26,7 @@ pub enum Duty {
     Protect,
     /// Refuse its programs' changes, and wait for those that are under way.
     Shut,
-    /// Undo what a failure must not leave, before a retry can start.
+    /// Undo what a failure must not leave, and fail its stores, before a retry can start.
     Undo,
     /// Log its success or its failure.
     Log,
@@ -32,7 +34,7 @@ pub enum Duty {
     Retract,
     /// Commit an attempt's sealed files, wait for those of any ranks, and log that.
     Commit,
-    /// Let go of what was held until its end.
+    /// Let go of what was held until its end, such as a store in which an attempt has left no file to commit.
     Tidy,
     /// Tell whoever has run it. The rest goes on without them.
     Answer,
@@ -146,7 +148,8 @@ impl Life {
             KeepInputs => Restore,
             Restore => Run,
             Run => Check,
-            Check => EndFiles,
+            Check if self.is_well => SealStores,
+            Check | SealStores => EndFiles,
             EndFiles => Weigh,
             Weigh | AwaitFiles if self.frees() => Protect,
             AwaitFiles => Settle,
@@ -178,7 +181,7 @@ mod tests {
     /// Every way in which a life can go, if any duty may fail.
     fn all_ways(life: Life, past: Past, ways: &mut Vec<Past>) {
         let Some(duty) = life.duty() else { return ways.push(past) };
-        assert!(past.len() < 20, "it goes in a circle: {past:?}");
+        assert!(past.len() < 21, "it goes in a circle: {past:?}");
         let weighed = (0..32).map(|bits: u8| {
             let [has_inputs, has_result, lacks_an_output, is_provisional, has_ranks] =
                 [1, 2, 4, 8, 16].map(|it| bits & it > 0);
@@ -218,6 +221,8 @@ mod tests {
                 let last = past.last().map(|it| it.0);
                 let holds = match duty {
                     Duty::Run => is_unfailed && past.len() == 3,
+                    Duty::SealStores => is_unfailed,
+                    Duty::EndFiles => !life.is_well() || last == Some(Duty::SealStores),
                     Duty::Log if life.is_well() => {
                         (has(Duty::Shut) || life.breed == Breed::Unnamed)
                             && (has(Duty::Protect) || !life.frees())

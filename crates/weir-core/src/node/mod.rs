@@ -249,7 +249,11 @@ impl Core {
     pub fn new_dir(&mut self, parent: DirId, path: &[u8]) -> Option<DirId> {
         let roster = self.views.roster();
         let mut shard = parent.shard();
-        if parent == DirId::ROOT || roster.rules.pipeline.rules_children(path) {
+        let (pipeline, above) = (&roster.rules.pipeline, crate::Name::from(path));
+        // A draft beside stores may be renamed to one.
+        if (parent == DirId::ROOT || pipeline.rules_children(path))
+            && (!pipeline.holds_stores(above.split().0) || pipeline.holds_stores(path))
+        {
             let mut hasher = rustc_hash::FxBuildHasher.build_hasher();
             hasher.write(path);
             shard = ShardId(hasher.finish().checked_rem(roster.founders.len() as u64)? as u16);

@@ -16,7 +16,7 @@ use super::thinned::{Gone, Thinned};
 use crate::output::Output;
 use crate::{
     Answer, Attempt, DirId, Fingerprint, GenId, Generation, Incarnation, Meta, Name, Outcome,
-    OwedAt, Refusal, Request, ShardId, ShardOp,
+    OwedAt, OwedStore, Refusal, Request, ShardId, ShardOp,
 };
 
 /// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
@@ -144,6 +144,9 @@ pub enum SavingQuery {
     Unsure { top: Name, own: Option<(Incarnation, u64)> },
     /// Answered with [`Outcome::Numbers`]: all from [`SavingOp::LastNames`].
     LastNames(DirId),
+    /// Answered with [`Outcome::Pages`]: the next names of an [`OwedStore`], from its `first` folder on, and there
+    /// `after` a name. There is no page if it is no longer owed.
+    Store { top: DirId, version: u64, first: usize, after: Option<Name> },
 }
 
 /// The first of a shard's debts to one folder.
@@ -162,6 +165,8 @@ pub struct Debts {
     pub has_moves: bool,
     /// From [`SavingOp::Reached`].
     pub site: Option<Site>,
+    #[serde(default)]
+    pub stores: Vec<OwedStore>,
 }
 
 /// Where a `save_to` folder was found.
@@ -356,6 +361,7 @@ impl Shard {
                 }
             }
             SavingOp::GiveUp(top) => {
+                let stores = self.give_up_stores(&top);
                 // The index leaves out those that have been overtaken.
                 let nameless = self.dirs.get(&self.nameless()).map(|dir| dir.entries.whole());
                 let nameless = nameless.into_iter().flat_map(|entries| entries.values());
@@ -364,7 +370,7 @@ impl Shard {
                 let lost = lost.chain(self.lost_debts()).filter(|it| it.left_at.is_some());
                 let lost = Vec::from_iter(lost.filter(|it| it.path.is_within(&top)));
                 lost.iter().for_each(|file| self.settle(file.generation.id, None, output));
-                return Ok(Outcome::Cleared { count: lost.len() as u64, subdirs: None });
+                return Ok(Outcome::Cleared { count: lost.len() as u64 + stores, subdirs: None });
             }
             SavingOp::Reached { save_to, site } => {
                 self.saving.targets.insert(save_to, site);
@@ -407,6 +413,9 @@ impl Shard {
     pub fn answer_saver(&self, query: &SavingQuery) -> Outcome {
         match query {
             SavingQuery::Call => Outcome::Done,
+            SavingQuery::Store { top, version, first, after } => Outcome::Pages(
+                self.store_pages(*top, *version, (*first, after.clone())).unwrap_or_default(),
+            ),
             SavingQuery::Debts { save_to } => Outcome::Debts(Box::new(self.debts(save_to))),
             SavingQuery::Earlier(id) => Outcome::Numbers(
                 self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
@@ -452,11 +461,13 @@ impl Shard {
     pub(super) fn needs_saver(&self) -> bool {
         self.index.unsaved.first().is_some_and(|first| !first.is_lost)
             || self.errands.0.values().any(|errand| !errand.is_dormant())
+            || self.store_debts().any(|(_, is_lost)| !is_lost)
     }
 
     /// What counts as unsaved beside files.
     pub(super) fn other_debts(&self) -> usize {
-        self.moves.open.len() + self.errands.0.values().filter(|errand| errand.is_owed()).count()
+        let errands = self.errands.0.values().filter(|errand| errand.is_owed());
+        self.moves.open.len() + errands.count() + self.store_debts().count()
     }
 
     fn owed(&self, id: GenId) -> Option<OwedFile> {
@@ -523,6 +534,7 @@ impl Shard {
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
             site: self.saving.targets.get(save_to).cloned(),
+            stores: self.owed_stores(save_to),
         }
     }
 
@@ -538,11 +550,16 @@ impl Shard {
             |it: &Errand| matches!(it.action, Action::Mirror { .. }) && top.is_within(&it.path);
         let held = self.index.unsaved.range(..Owing::first(true, 0));
         let mut errands = self.errands.0.values().filter(|errand| errand.is_owed());
+        let stores = || self.store_debts().filter(|(it, _)| it.is_within(top) || top.is_within(it));
+        let lost_store = stores().find(|it| it.1).map(|(path, _)| (path.clone(), false));
         Unsaved {
             is_owed: errands.any(|it| it.path.is_within(top) || is_mirror_above(it))
                 || self.saving.thinned.is_open(top)
+                || stores().any(|(_, is_lost)| !is_lost)
                 || held.filter_map(|it| self.owed(it.id)).any(|file| is_within(&file)),
-            lost: self.lost_debts().find(is_within).map(|it| (it.path, it.left_at.is_some())),
+            lost: (self.lost_debts().find(is_within))
+                .map(|it| (it.path, it.left_at.is_some()))
+                .or(lost_store),
             moves: self.moves.open.keys().cloned().collect(),
             arrived_at: self.saving.arrived_at,
         }

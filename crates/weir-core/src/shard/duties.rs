@@ -198,7 +198,8 @@ impl Duties {
         work.extend(self.deadlines.look(shard, (views.roster(), version), out));
         let index = &shard.index;
         // The first file need not wait for the next tick.
-        if !std::mem::replace(&mut self.owed_files, !index.unsaved.is_empty()) && self.owed_files {
+        let owes = !index.unsaved.is_empty() || shard.stores.owes_any();
+        if !std::mem::replace(&mut self.owed_files, owes) && self.owed_files {
             call_saver(client);
         }
         let excess = index.lately_freed.len().saturating_sub(WHOLE_FREED).min(MOST_CONDENSED);

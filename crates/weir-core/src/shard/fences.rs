@@ -108,6 +108,9 @@ impl Shard {
         let (own, others): (Vec<_>, Vec<_>) =
             self.growing_at(home).into_iter().partition(|it| fence.covers(it));
         let cause = format!("its task {}", fence.cause);
+        self.fail_authors(output, |_, task, node| {
+            (node == home && task.precedes(fence.repeat)).then(|| cause.clone())
+        });
         let failure = Arc::new(Failure { cause, at_ns: output.at_ns, safe_bytes: 0 });
         for file in own {
             self.edit(file.id, output, |it| it.state = State::Failed(failure.clone()));
@@ -133,7 +136,8 @@ impl Shard {
     fn growing_at(&self, home: Incarnation) -> Vec<Generation> {
         let first = places::key(GenId { home, serial: 0 });
         let ids = self.places.ids_from(&first).take_while(|id| id.home == home);
-        let files = ids.filter_map(|id| self.generation(id));
+        let files =
+            ids.filter_map(|id| self.place(id)?.2.generations().find(|it| it.id == id).cloned());
         files.filter(|it| it.state == State::Growing).collect()
     }
 

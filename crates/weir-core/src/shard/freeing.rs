@@ -9,7 +9,7 @@ use super::legacy::Since;
 use super::{Dir, Shard};
 use crate::keep::{step_of, suspended};
 use crate::output::Output;
-use crate::{DirId, GenId, Generation, Kind, MadeFrom, Outcome, State};
+use crate::{DirId, Entry, GenId, Generation, Kind, MadeFrom, Outcome, State};
 
 /// A shard forgets no names while they take less than this.
 const KEPT_NAME_BYTES: usize = 64 << 10;
@@ -22,9 +22,16 @@ impl Shard {
         output: &mut Output,
     ) {
         for &id in generations {
-            if self.generation(id).is_some_and(|generation| {
-                matches!(generation.state, State::Committed(_))
-                    && !generation.is_read_by(step_of(step))
+            // Another reader may be changing a store meanwhile.
+            let is_kept = |entry: &Entry, it: &Generation| match it.state {
+                State::Committed(_) => true,
+                State::Growing | State::Failed(_) => entry.store.is_some(),
+                State::Freed(_) => false,
+            };
+            if self.place(id).is_some_and(|(.., entry)| {
+                entry
+                    .record(id)
+                    .is_some_and(|it| is_kept(&entry, it) && !it.is_read_by(step_of(step)))
             }) {
                 self.edit(id, output, |generation| generation.read_by.push(step.clone()));
             }
@@ -86,7 +93,9 @@ impl Shard {
             let Some((dir, name, mut entry)) = self.place(id) else { continue };
             let Ok(parent) = self.dir(dir) else { continue };
             let judged = Judged::new(&self.rules.pipeline, &self.following, &parent.info, &name);
-            if let Kind::File(file) = &mut entry.kind
+            if entry.store().is_some_and(|whole| judged.awaited_by(whole).is_some()) {
+                self.free_store(&entry, output);
+            } else if let Kind::File(file) = &mut entry.kind
                 && file.current.id == id
                 && !self.is_leaving(dir, &name)
                 && judged.awaited_by(&file.current).is_some()

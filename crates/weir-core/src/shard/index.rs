@@ -187,6 +187,9 @@ impl Index {
         add: bool,
         dir_tally: &mut Tally,
     ) {
+        if let Some(whole) = entry.and_then(Entry::store) {
+            return self.account_store(judged, whole, add, dir_tally);
+        }
         let Some((entry, file)) = entry.and_then(|entry| Some((entry, entry.file()?))) else {
             return;
         };
@@ -236,8 +239,39 @@ impl Index {
             mark(&mut self.lost, generation.id, add);
             count(&mut self.lost_nameless, u64::from(generation.id != current.id));
         }
+        self.account_kept(judged, current, add);
+    }
+
+    /// Its files are counted by themselves. A failed store counts too, since it may have no failed file to show.
+    fn account_store(
+        &mut self,
+        judged: &Judged<'_>,
+        whole: &Generation,
+        add: bool,
+        dir: &mut Tally,
+    ) {
+        let sign = if add { 1 } else { -1 };
+        if judged.is_member && !whole.is_left_out {
+            let members = dir.slot(&whole.state);
+            *members = members.wrapping_add_signed(sign);
+        }
+        if let State::Failed(_) = whole.state {
+            self.tally.failed = self.tally.failed.wrapping_add_signed(sign);
+            mark(&mut self.failed, whole.id, add);
+        }
+        self.account_readers(whole, add);
+        self.account_kept(judged, whole, add);
+    }
+
+    fn account_readers(&mut self, generation: &Generation, add: bool) {
+        for reader in &generation.read_by {
+            mark(&mut self.read, (crate::digest(0, [reader.as_bytes()]), generation.id), add);
+        }
+    }
+
+    fn account_kept(&mut self, judged: &Judged<'_>, current: &Generation, add: bool) {
         if let Some(awaited) = judged.awaited_by(current) {
-            count(&mut self.kept, 1);
+            self.kept = self.kept.wrapping_add_signed(if add { 1 } else { -1 });
             let (dir, name) = awaited.split();
             let waiting = self.kept_until.entry(dir.into()).or_default();
             mark(waiting, (name.into(), current.id), add);
@@ -273,9 +307,7 @@ impl Index {
     }
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
-        for reader in &generation.read_by {
-            mark(&mut self.read, (crate::digest(0, [reader.as_bytes()]), generation.id), add);
-        }
+        self.account_readers(generation, add);
         self.judge_holders(judged.following, generation, add);
         if matches!(generation.state, State::Failed(_)) && !generation.holders.is_empty() {
             mark(&mut self.unusable, generation.id, add);
@@ -346,7 +378,7 @@ impl Index {
         mark(&mut self.quorate, dir, info.exists && info.has_quorum());
         let waits = pipeline
             .dir_rule(&info.path)
-            .is_some_and(|rule| !matches!(rule.commit, DirCommit::Files { .. }));
+            .is_some_and(|rule| matches!(rule.commit, DirCommit::Exit | DirCommit::After(_)));
         mark(
             &mut self.unfired,
             dir,

@@ -19,6 +19,10 @@ impl Shard {
                     entry.version <= dir.version || !dir.info.exists,
                     "an entry is ahead of its directory: {entry:?}"
                 );
+                if let Some(whole) = entry.store() {
+                    generations += 1;
+                    assert_eq!(self.places.get(whole.id), Some((id, name.clone())), "{whole:?}");
+                }
                 for generation in entry.generations() {
                     generations += 1;
                     let place = self.places.get(generation.id);
@@ -32,6 +36,7 @@ impl Shard {
         }
         assert_eq!(self.places.ids_from(&[]).count(), generations, "a place has no generation");
         assert_eq!(self.content_bytes, self.dirs.values().map(Dir::content_bytes).sum::<usize>());
+        self.check_stores();
         self.check_snapshot();
     }
 

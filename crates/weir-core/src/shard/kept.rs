@@ -154,7 +154,7 @@ impl Shard {
         self.put(
             from_dir,
             &from,
-            Some(Entry { inode, version: 0, maker: None, meta, kind }),
+            Some(Entry { inode, version: 0, maker: None, store: None, meta, kind }),
             output,
         );
         self.note_crossing(dir, from_dir, output);

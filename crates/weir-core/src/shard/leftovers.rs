@@ -62,6 +62,9 @@ pub struct LeftoverPage {
     /// See [`Roster::floors`](crate::Roster::floors). A lost node's files fail when the shard hears of it.
     pub floors: u64,
     pub next: Option<LeftoverQuery>,
+    /// In the first page: the stores that they have failed, each with its path and the last of them to do so.
+    #[serde(default)]
+    pub stores: Vec<(DirId, Name, Attempt)>,
 }
 
 impl LeftoverQuery {
@@ -193,6 +196,10 @@ impl Shard {
         let taken = taken.flat_map(|(&(_, by), all)| all.iter().map(move |it| (by, it.clone())));
         LeftoverPage {
             next: (names.len() == PAGE || directories.len() == PAGE).then_some(next),
+            stores: match *query == LeftoverQuery::before(attempt) {
+                true => self.stores_left_by(attempt),
+                false => Vec::new(),
+            },
             names,
             directories,
             taken: taken.collect(),

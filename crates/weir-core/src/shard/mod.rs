@@ -35,6 +35,7 @@ mod short;
 mod size;
 mod spared;
 mod splits;
+mod stores;
 mod thinned;
 mod trails;
 mod transfers;
@@ -139,6 +140,7 @@ pub(crate) struct Shard {
     splits: splits::Splits,
     #[serde(default, deserialize_with = "crate::added")]
     scans: scans::Scans,
+    stores: stores::Stores,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -215,6 +217,7 @@ impl Shard {
             fences: Default::default(),
             splits: Default::default(),
             scans: Default::default(),
+            stores: Default::default(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -279,15 +282,27 @@ impl Shard {
             matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. } | ShardOp::Fence(_));
         let answer = self.dispatch(sender, op, output);
         // Only now, so that the two halves of a rename are seen together.
-        let mut touched = std::mem::take(&mut self.touched);
-        touched.sort_unstable();
-        touched.dedup();
-        for dir in touched {
-            self.conclude(dir, output);
-        }
+        self.conclude_all(output);
         // These may fail other files on the way, and that is no concern of theirs.
         let has_met_transfer = std::mem::take(&mut self.has_met_transfer) && !is_transfer;
         if has_met_transfer { Err(Refusal::Leaving) } else { answer }
+    }
+
+    /// A store's rule may be met by its top's firing, and its commit may fire its parent.
+    fn conclude_all(&mut self, output: &mut Output) {
+        let touched = self.conclude_touched(output);
+        if !self.stores.is_empty() {
+            self.conclude_stores(&touched, output);
+            self.conclude_touched(output);
+        }
+    }
+
+    fn conclude_touched(&mut self, output: &mut Output) -> Vec<DirId> {
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.sort_unstable();
+        touched.dedup();
+        touched.iter().for_each(|&dir| self.conclude(dir, output));
+        touched
     }
 
     fn dispatch(
@@ -298,6 +313,7 @@ impl Shard {
     ) -> Answer {
         let member = sender.ok_or(Refusal::Retired);
         self.check_grants(sender, &op)?;
+        self.guard_stores(&op, output)?;
         if let Some(outcome) = self.divert(sender, &op, output)? {
             return Ok(outcome);
         }
@@ -358,6 +374,7 @@ impl Shard {
             ShardOp::For(..) => return Err(Refusal::Invalid("it names two tasks".into())),
             ShardOp::Fence(fence) => self.fence(&fence, output)?,
             ShardOp::Split(id, op) => return self.apply_split(id, op),
+            ShardOp::Store(op) => return self.apply_store(member?, *op, output),
             ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
             ShardOp::HasFlaws(id, flaws) => self.edit(id, output, |it| it.shape.flaws = flaws),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
@@ -506,6 +523,9 @@ impl Shard {
             file.raise_copies(judged.copies());
             file.current.is_left_out = judged.is_member && dir.fired_without(name);
         }
+        if let Some(whole) = entry.as_mut().and_then(|it| it.store.as_mut()) {
+            whole.is_left_out = judged.is_member && dir.fired_without(name);
+        }
         if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {
             self.index.uncopied.insert(id);
         }
@@ -525,6 +545,8 @@ impl Shard {
             invariants::check_change(old.as_ref(), entry);
         }
         self.places.update(id, name, old.as_ref(), entry.as_deref());
+        let around = dir.info.store().map(|it| it.top);
+        self.stores.follow_name((id, name), around, old.as_ref(), entry.as_deref());
         self.rewrites.note_leaving(old.as_ref(), entry.as_deref(), output.version);
         self.arrivals.update((id, &dir.info), name, old.as_ref(), entry.as_deref());
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
@@ -587,6 +609,8 @@ impl Shard {
                 Some(kept) => change(kept),
                 None => change(&mut file.current),
             }
+        } else if let Some(whole) = &mut entry.store {
+            change(whole);
         }
         self.replace(dir, &name, Some(entry), output);
     }
@@ -633,7 +657,7 @@ impl Shard {
         if let Some(rule) = rule {
             let wanted = info.expected_files.or(match rule.commit {
                 DirCommit::Files { count, .. } => Some(count),
-                DirCommit::Exit | DirCommit::After(_) => None,
+                DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
             });
             info.fired |=
                 info.is_quiet() && wanted.is_some_and(|wanted| info.tally.committed >= wanted);

@@ -142,7 +142,7 @@ impl Shard {
         self.enter(
             dir,
             &name,
-            Entry { inode: self.new_inode(output), version: 0, maker, meta, kind },
+            Entry { inode: self.new_inode(output), version: 0, maker, store: None, meta, kind },
             output,
         )
     }
@@ -270,6 +270,7 @@ impl Shard {
             inode: chosen.unwrap_or(inode),
             version: 0,
             maker: None,
+            store: None,
             meta,
             kind: Kind::File(file),
         };
@@ -362,7 +363,8 @@ impl Shard {
         }
         let mut replaced = Kept::default();
         let is_checked = |file: &File| !self.is_readers_edit(to_dir, &to, file.current.author);
-        if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some_and(is_checked))? {
+        let is_member = entry.file().is_some_and(is_checked) || entry.store.is_some();
+        if let Some(old) = self.vacancy(to_dir, &to, is_member)? {
             replaced = self.kept_of(to_dir, &to, &old);
             if let Kind::File(file) = &mut entry.kind {
                 let author = &mut file.current.author;
@@ -467,7 +469,7 @@ impl Shard {
             _ => return Ok(()),
         };
         let pipeline = &self.rules.pipeline;
-        let dir = self.dirs.get(dir).filter(|dir| {
+        let dir = self.dirs.get(dir).filter(|dir| dir.info.store().is_none()).filter(|dir| {
             dir.fired_without(name)
                 || dir.info.fired && !dir.entries.contains(name) && !dir.has_had(name)
         });
@@ -479,6 +481,7 @@ impl Shard {
             ShardOp::Rename(rename) => match self.entry(rename.from_dir, &rename.from)?.kind {
                 // It is late, and will be left out.
                 Kind::File(_) if dir.info.short.is_some() => return Ok(()),
+                Kind::Dir(top) if self.store_around(top).is_some() => return Ok(()),
                 Kind::File(it) if self.is_readers_edit(rename.to_dir, name, it.current.author) => {
                     return Ok(());
                 }
@@ -523,9 +526,10 @@ impl Shard {
         self.check_thawed(id)?;
         let dir = self.dir(id)?;
         let old = dir.entries.get(name);
-        let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();
+        let adds_file = for_file && old.as_ref().and_then(Entry::member).is_none();
         if adds_file
             && dir.info.fired
+            && dir.info.store().is_none()
             && !dir.has_had(name)
             && dir.info.short.is_none()
             && Judged::new(&self.rules.pipeline, &self.following, &dir.info, name).is_member
@@ -553,6 +557,7 @@ impl Shard {
 
 /// Under a new name, a file has been neither read nor saved.
 fn moved(mut entry: Entry) -> Entry {
+    entry.store.iter_mut().for_each(|whole| whole.read_by.clear());
     if let Kind::File(file) = &mut entry.kind {
         file.current.read_by.clear();
         file.current.has_moved = file.current.state.sum().is_none();

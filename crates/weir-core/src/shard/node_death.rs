@@ -12,6 +12,8 @@ use crate::{
     Entry, Failure, Following, Generation, Refusal, Roster, Rules, Seconds, Standing, State,
 };
 
+const LOST_DISKS: &str = "its part of the catalog lost most of its disks";
+
 impl Shard {
     /// Whether this shard has acted on all that `roster` says.
     pub fn is_following(&self, roster: &Roster) -> bool {
@@ -69,6 +71,7 @@ impl Shard {
             self.doubt_if_mending(Vec::from_iter(self.dirs.keys().copied()));
         }
         self.end_lost_removals(output.version);
+        self.stores.touch_all();
         if old.floors != self.following.floors {
             self.retire(output);
         }
@@ -141,6 +144,10 @@ impl Shard {
         self.revoke_retired_grants();
         self.forget_retired_fences();
         self.fail_bringers(|shard, _, node| shard.is_retired(node));
+        self.fail_authors(output, |shard, _, node| {
+            let (name, _) = shard.following.floors.get(&node.node())?;
+            shard.is_retired(node).then(|| format!("its writer's node {name} was lost"))
+        });
         self.edit_all(output, |shard, old| {
             let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
             let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));
@@ -161,6 +168,11 @@ impl Shard {
         self.lost_versions.push(version + 1..output.version);
         self.edit_all(output, |_, old| Some(after_a_loss(old, at_ns)));
         self.force_replacements(output);
+        self.fail_authors(output, |_, _, _| Some(LOST_DISKS.into()));
+        self.stores.touch_all();
+        if !self.stores.is_empty() {
+            self.conclude_all(output);
+        }
         self.touched.clear();
         self.has_met_transfer = false;
         for dir in self.dirs.values_mut() {
@@ -174,7 +186,7 @@ impl Shard {
 pub(super) fn after_a_loss(old: &Generation, at_ns: i64) -> Generation {
     let mut new = Generation { holders: Vec::new(), ..old.clone() };
     if new.state == State::Growing {
-        let cause = "its part of the catalog lost most of its disks".into();
+        let cause = LOST_DISKS.into();
         new.state = State::Failed(Arc::new(Failure { cause, at_ns, safe_bytes: 0 }));
     }
     new

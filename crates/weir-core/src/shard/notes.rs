@@ -171,7 +171,7 @@ impl Dir {
         let is_readers = |task: Attempt| pipeline.lets_reader_add(&path(), |step| task.is_of(step));
         let name = || digest(0, [&name[..]]);
         // A link or a folder that only gets other attributes is still its bringer's.
-        if old.zip(new).is_some_and(|(old, new)| new.file().is_none() && old.inode == new.inode) {
+        if old.zip(new).is_some_and(|(old, new)| new.member().is_none() && old.inode == new.inode) {
             return;
         }
         if !brought.is_empty() {
@@ -179,7 +179,7 @@ impl Dir {
         }
         let written_ns = old.map_or(0, |it| it.meta.ctime_ns);
         let Some(new) = new else {
-            match old.and_then(Entry::file).map(|file| &file.current) {
+            match old.and_then(Entry::member) {
                 Some(old) if !matches!(old.state, State::Failed(_)) => {}
                 Some(_) if info.fired && old.is_some_and(|it| is_new_and(it, is_readers)) => {}
                 Some(_) if info.fired => _ = vacated.insert(name()),
@@ -193,12 +193,12 @@ impl Dir {
             }
             return;
         };
-        if !failed.is_empty() && new.file().is_none_or(|file| file.current.state.sum().is_some()) {
+        if !failed.is_empty() && new.member().is_none_or(|it| it.state.sum().is_some()) {
             failed.remove(&name());
         }
         // Others have emptied it, and it is being filled again. So the rest are to come back too.
         let Tally { growing, committed, failed } = info.tally;
-        let is_first = old.is_none() && new.file().is_some() && growing + committed + failed == 1;
+        let is_first = old.is_none() && new.member().is_some() && growing + committed + failed == 1;
         if info.fired && is_first && removed.contains(&name()) && !vacated.contains(&name()) {
             vacated.extend(removed.iter());
             info.work.missing = removed.len() as u64;
@@ -216,7 +216,7 @@ impl Dir {
         let first = match rule?.commit {
             DirCommit::After(_) => failed.values().chain(tasks.values()).next(),
             DirCommit::Exit => tasks.values().next(),
-            DirCommit::Files { .. } => None,
+            DirCommit::Files { .. } | DirCommit::Maker => None,
         };
         first.copied().filter(|_| !self.info.fired && self.info.expected_files.is_none())
     }

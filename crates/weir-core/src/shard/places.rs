@@ -28,7 +28,7 @@ impl Places {
     pub fn update(&mut self, dir: DirId, name: &Name, old: Option<&Entry>, new: Option<&Entry>) {
         let [old, new] = [old, new].map(|entry| entry.filter(|entry| !entry.is_condensed()));
         for (one, other, place) in [(old, new, None), (new, old, Some((dir, name.clone())))] {
-            for generation in one.into_iter().flat_map(Entry::generations) {
+            for generation in one.into_iter().flat_map(|it| it.generations().chain(it.store())) {
                 if other.is_none_or(|other| other.record(generation.id).is_none()) {
                     self.0.set(&key(generation.id), place.as_ref());
                 }

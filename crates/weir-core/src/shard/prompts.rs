@@ -146,7 +146,7 @@ fn fires(shard: &Shard, dir: DirId, proof: &mut Proof<'_>) -> bool {
         return false;
     };
     shard.rules.pipeline.dir_rule(&dir.info.path).is_some_and(|rule| match &rule.commit {
-        DirCommit::Files { .. } => false,
+        DirCommit::Files { .. } | DirCommit::Maker => false,
         DirCommit::Exit => {
             let roster = proof.roster();
             roster.has_succeeded_for(rule, &dir.info)

@@ -32,7 +32,7 @@ impl Shard {
                 // It may yet stay or go. The leader asks again.
                 return;
             }
-            match entry.file().filter(|_| rule.counts(&name)).map(|file| &file.current.state) {
+            match entry.member().filter(|_| rule.counts(&name)).map(|member| &member.state) {
                 Some(State::Growing) => left_out.push((name, "still being written")),
                 Some(State::Failed(_)) => left_out.push((name, "failed")),
                 _ => drop(members.insert(digest(0, [&name[..]]))),
@@ -57,7 +57,7 @@ impl Shard {
         for (&id, dir) in self.dirs.iter().filter(|(_, dir)| dir.info.short.is_some()) {
             let Some(rule) = self.rules.pipeline.dir_rule(&dir.info.path) else { continue };
             let files = dir.entries.whole().iter().filter(|(name, entry)| {
-                entry.file().is_some()
+                entry.member().is_some()
                     && !entry.is_left_out()
                     && rule.counts(name)
                     && dir.fired_without(name)

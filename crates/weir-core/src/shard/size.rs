@@ -29,6 +29,7 @@ impl Shard {
             + self.errands.heap_bytes()
             + self.saving.heap_bytes()
             + self.scans.heap_bytes()
+            + self.stores.heap_bytes()
     }
 
     pub fn snapshot_bytes(&self) -> usize {
@@ -45,7 +46,7 @@ impl Shard {
         match op {
             ShardOp::For(_, op) => self.would_grow(op),
             ShardOp::MakeDir { .. } | ShardOp::Grant { .. } => true,
-
+            ShardOp::Store(op) => matches!(**op, crate::StoreOp::Mkdir(_)),
             ShardOp::MakePipe { dir, name, .. }
             | ShardOp::Symlink { dir, name, .. }
             | ShardOp::FormerSymlink { dir, name, .. } => self.entry(*dir, name).is_err(),

@@ -8,8 +8,8 @@ use weir_rules::DirCommit;
 
 use super::{Dir, Shard};
 use crate::{
-    Answer, DirId, Entry, Kind, Name, Outcome, Refusal, Seat, SplitId, SplitOp, SplitQuery,
-    Splitting, Version, Weight, digest,
+    Answer, DirId, Entry, Name, Outcome, Refusal, Seat, SplitId, SplitOp, SplitQuery, Splitting,
+    Version, Weight, digest,
 };
 
 /// About what a split takes in memory beside its names, and what each of its parts does.
@@ -85,11 +85,9 @@ impl Shard {
         let rule = self.rules.pipeline.dir_rule(&dir.info.path)?;
         let is_member = |(name, entry): &(Name, Entry)| {
             rule.counts(name)
-                && match entry.kind {
-                    Kind::File(_) => !entry.is_left_out(),
-                    Kind::Dir(_) | Kind::Symlink(_) | Kind::Pipe => {
-                        !matches!(rule.commit, DirCommit::Files { .. })
-                    }
+                && match entry.member() {
+                    Some(member) => !member.is_left_out,
+                    None => !matches!(rule.commit, DirCommit::Files { .. }),
                 }
         };
         let is_whole = dir.info.fired && !dir.info.is_broken();
@@ -189,7 +187,10 @@ fn digest_of(members: &[(Name, Entry)]) -> u64 {
 
 /// A file that is being written again is taken to come out as it was.
 fn weigh(entry: &Entry) -> Weight {
-    let whole = entry.generations().find_map(|it| Some((it.state.sum()?.bytes, &it.holders)));
+    let whole = entry
+        .generations()
+        .chain(entry.store())
+        .find_map(|it| Some((it.state.sum()?.bytes, &it.holders)));
     let (bytes, holders) = whole.map_or((0, &[][..]), |(bytes, holders)| (bytes, holders));
     Weight { bytes, holders: holders.iter().map(|it| it.node()).collect() }
 }

@@ -140,8 +140,8 @@ impl Shard {
         self.replace(dir, name, None, output);
     }
 
-    /// Keeps a generation of `entry` that has just lost its name, if it is [spared](super::spared), or owed under
-    /// a path that it has left. Says whether it did.
+    /// Keeps a generation of `entry` that has just lost its name, if it is [spared](super::spared), in a store's last
+    /// version, or owed under a path that it has left. Says whether it did.
     pub(super) fn keep_nameless(
         &mut self,
         (dir, name): (DirId, &Name),
@@ -154,7 +154,9 @@ impl Shard {
         }
         let maker = entry.maker.clone().filter(|by| gone.is_result_before(**by));
         let path = match (&gone.owed_at, self.dir(dir)) {
-            (_, Ok(dir)) if maker.is_some() => dir.info.path.join(name),
+            (_, Ok(dir)) if maker.is_some() || self.stores.holds(gone.id) => {
+                dir.info.path.join(name)
+            }
             (Some(it), _) if self.save_to(&it.path).is_some() => it.path.clone(),
             _ => return false,
         };
@@ -180,7 +182,7 @@ impl Shard {
             generation.fingerprint = copy.or(generation.fingerprint);
             generation.dates.follows_ns.take_if(|_| copy.is_some());
         });
-        if dir == self.nameless() && entry.maker.is_none() {
+        if dir == self.nameless() && entry.maker.is_none() && !self.stores.holds(id) {
             self.replace(dir, &name, None, output);
         }
     }
@@ -280,6 +282,7 @@ impl Shard {
     pub(super) fn drop_if_settled(&mut self, name: &Name, output: &mut Output) {
         if let Ok(entry) = self.entry(self.nameless(), name)
             && entry.maker.is_none()
+            && entry.file().is_none_or(|file| !self.stores.holds(file.current.id))
             && entry.file().is_none_or(|file| self.debt_of(file.current.id).is_none())
         {
             self.replace(self.nameless(), name, None, output);

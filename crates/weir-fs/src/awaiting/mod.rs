@@ -14,8 +14,9 @@ mod wanting;
 pub use links::past_links;
 pub use parts::denied_by;
 pub use paths::{
-    are_committed, are_over, await_all, await_commit, await_entry, await_fired, await_inflows,
-    await_settled, await_whole, end_holds, end_old_holds, main_file_committed, within,
+    NO_STORE, are_committed, are_over, await_all, await_commit, await_entry, await_fired,
+    await_inflows, await_settled, await_store, await_whole, end_holds, end_old_holds,
+    main_file_committed, within,
 };
 pub use quiet::gone_quiet;
 pub use rewrites::await_rewrite;

@@ -3,6 +3,7 @@
 mod directory;
 mod inflows;
 mod prerequisites;
+mod stores;
 mod vacancies;
 
 use std::future::pending;
@@ -19,6 +20,7 @@ use weir_tasks::expand;
 use self::directory::await_dir;
 pub use self::inflows::{are_over, await_inflows};
 pub use self::prerequisites::{are_committed, await_all};
+pub use self::stores::{NO_STORE, await_store};
 pub use self::vacancies::{end_holds, end_old_holds};
 use crate::awaiting::links::{MOST_LINKS, await_target};
 use crate::awaiting::new_rules::{changed, sources_changed};
@@ -72,12 +74,27 @@ async fn committed(
     if path.is_empty() {
         return await_ruled(node, DirId::ROOT, path).await.map(|()| None);
     }
+    // A part of a store is complete when all of it is, and cannot come later.
+    if let Some(top) = node.pipeline().store_top(path).filter(|top| top.len() < path.len())
+        && Box::pin(await_commit(node, top)).await?.is_some_and(|it| *it == *top)
+    {
+        return match walk(node, path, true).await? {
+            Walk::Found(..) => Ok(None),
+            Walk::Missing(_) => Err(Why::LeftOut.at(path)),
+        };
+    }
     loop {
         let (place, entry) = match walk(node, path, true).await? {
             Walk::Found(place, entry) => (place, entry),
             Walk::Missing(_) => await_entry_from(node, path, &[Source::of(node, path)]).await?,
         };
         let current = match entry.kind {
+            Kind::Dir(_) if entry.store.is_some() => {
+                match Box::pin(await_store(node, &place)).await {
+                    Err(Unmet { why: Why::Gone, .. }) => continue,
+                    ended => return ended.map(|()| None),
+                }
+            }
             Kind::Dir(_) if node.pipeline().dir_rule(path).is_none() => return Ok(None),
             Kind::Dir(dir) => {
                 let maker = node.look(dir, |view| view.info().last_maker()).await;
@@ -460,6 +477,8 @@ async fn cannot_fire(
                 _ => {}
             }
         },
+        // A store is awaited by its entry.
+        DirCommit::Maker => Why::Unfinished(NO_STORE.into()),
         DirCommit::After(templates) => {
             let paths = expand(templates, &rule.path, path);
             tokio::select! {

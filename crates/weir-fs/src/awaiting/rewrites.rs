@@ -10,12 +10,14 @@ use crate::{Fs, Host};
 /// tried. False if it is still there then, as it is at once for any other task's file.
 pub async fn await_rewrite(node: &Fs<impl Host>, place: &Place, failed: &Generation) -> bool {
     let Some(attempt) = failed.failed_attempt() else { return false };
-    let current = |view: &DirView| Some(view.get(&place.name)?.file()?.current.clone());
+    let current = |view: &DirView| view.get(&place.name)?.member().cloned();
     // A clean retry first takes the name away, or puts back the version before.
     let earlier = node
         .look(place.dir, |view| Some(view.get(&place.name)?.file()?.previous.as_ref()?.id))
         .await;
-    let is_later = |it: &Generation| it.id != failed.id && Some(it.id) != earlier;
+    // A store keeps its id through its readers' versions.
+    let is_mended = |it: &Generation| it.id != failed.id || !matches!(it.state, State::Failed(_));
+    let is_later = |it: &Generation| is_mended(it) && Some(it.id) != earlier;
     let source = Source::of(node, &place.path);
     tokio::select! {
         biased;
@@ -24,10 +26,10 @@ pub async fn await_rewrite(node: &Fs<impl Host>, place: &Place, failed: &Generat
         _ = source.given_up(node, false) => {}
     }
     node.sync(weir_core::Topic::Dir(place.dir)).await;
-    node.look(place.dir, current).await.is_none_or(|it| it.id != failed.id)
+    node.look(place.dir, current).await.is_none_or(|it| is_mended(&it))
 }
 
-async fn tried(node: &Fs<impl Host>, attempt: Attempt) {
+pub(super) async fn tried(node: &Fs<impl Host>, attempt: Attempt) {
     while node.call(Request::Query(Query::Queue(QueueQuery::Tried(attempt)))).await.is_err() {
         node.serving().await;
     }
@@ -39,7 +41,7 @@ pub(super) async fn await_member(node: &Fs<impl Host>, dir: DirId, path: &Name) 
     let members = view
         .entries()
         .filter(|(name, _)| pipeline.dir_rule(path).is_some_and(|it| it.counts(name)));
-    let failed = members.filter_map(|(name, entry)| Some((name, entry.file()?.current.clone())));
+    let failed = members.filter_map(|(name, entry)| Some((name, entry.member()?.clone())));
     let failed = { failed }.find(|(_, current)| matches!(current.state, State::Failed(_)));
     match failed {
         Some((name, failed)) => {

@@ -10,11 +10,15 @@ use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, main_file_committe
 use crate::error::{Error, Result, Why};
 use crate::inputs::parts::Whole;
 use crate::inputs::retry;
+use crate::inputs::store::await_open;
 use crate::{Awaited, Caller, Host};
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
 /// the place of the one in which the kernel has looked.
 pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
+    if let Some(top) = call.node().pipeline().store_top(path) {
+        return Box::pin(await_open(call, &top.into())).await.map(|()| true);
+    }
     let first_dir = match call.wait(path, Awaited::Cluster, walk(call.node(), path, false)).await? {
         Ok(Walk::Missing(place)) if place.path == *path => Some(place.dir),
         _ => None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
-use weir_core::{DirView, Entry, File, Kind, Name, State, StepState};
+use weir_core::{DirView, Entry, Generation, Kind, Name, State, StepState};
 
 use crate::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, await_rewrite, walk};
 use crate::error::{Error, Result, Why};
@@ -19,12 +19,11 @@ pub async fn await_retry(call: &impl Caller, path: &Name) -> Result<()> {
         return Ok(());
     }
     let (node, source) = (call.node(), Source::of(call.node(), path));
-    let is_anothers = |file: &File| {
+    let is_anothers = |current: &Generation| {
         let is_own = |attempt| {
             Some(attempt) == call.identity().attempt || call.identity().follows(Some(attempt))
         };
-        matches!(file.current.state, State::Failed(_))
-            && !file.current.failed_attempts().any(is_own)
+        matches!(current.state, State::Failed(_)) && !current.failed_attempts().any(is_own)
     };
     let step_is_open = async || {
         let mut changes = node.roster_changes();
@@ -33,7 +32,7 @@ pub async fn await_retry(call: &impl Caller, path: &Name) -> Result<()> {
     let retried = async {
         match walk(node, path, true).await? {
             Walk::Missing(_) => step_is_open().await,
-            Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => {
+            Walk::Found(_, Entry { kind: Kind::Dir(dir), store: None, .. }) => {
                 node.sync(weir_core::Topic::Dir(dir)).await;
                 let is_sound = |view: &DirView| !view.info().is_broken();
                 node.wait_for(dir, None, |view, _| is_sound(view).then_some(())).await;
@@ -43,7 +42,7 @@ pub async fn await_retry(call: &impl Caller, path: &Name) -> Result<()> {
             }
             Walk::Found(place, _) => {
                 let is_sound = |view: &DirView| {
-                    !view.get(&place.name).is_some_and(|it| it.file().is_some_and(is_anothers))
+                    !view.get(&place.name).is_some_and(|it| it.member().is_some_and(is_anothers))
                 };
                 if node.look(place.dir, is_sound).await {
                     return Ok(());

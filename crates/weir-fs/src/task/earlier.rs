@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Attempt, Name, Refusal, Request, RootOp, Started, Symlink, Taken, digest};
 
 use crate::awaiting::Place;
+use crate::stores::Stores;
 use crate::{Fs, Host};
 
 /// Past this many moves, nobody is expected to move them all back.
@@ -61,10 +62,15 @@ impl Earlier {
     }
 
     /// Comes before its command starts, and after its earlier attempts have been fenced.
-    pub async fn restore(&self, node: &Fs<impl Host>, step: &str) -> Result<(), Refusal> {
+    pub async fn restore(
+        &self,
+        node: &Fs<impl Host>,
+        step: &str,
+        stores: &Stores,
+    ) -> Result<(), Refusal> {
         if self.is_repeat
             && node.pipeline().retries_clean(step)
-            && let Some(missed) = node.restore_earlier_attempts(step, self.attempt).await?
+            && let Some(missed) = node.restore_earlier_attempts(step, self.attempt, stores).await?
         {
             self.missed.get_or_init(|| missed);
         }
@@ -136,7 +142,8 @@ impl Earlier {
         let (left, pipeline) = (node.leftovers(step, self.attempt).await?, node.pipeline());
         self.has_taken.fetch_or(left.has_taken, Relaxed);
         let files = left.names.into_iter().filter(|it| it.entry.file().is_some());
-        Ok(files.map(|it| it.path).find(|path| pipeline.file_rule(path).is_some()))
+        let paths = files.map(|it| it.path).chain(left.stores.into_iter().map(|(_, path)| path));
+        Ok({ paths }.find(|path| pipeline.file_rule(path).is_some()))
     }
 
     /// Follows a success that stands.

@@ -212,18 +212,25 @@ impl Call {
         &self,
         dir: DirId,
         path: &Name,
-        look: impl Fn(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send + Sync,
     ) -> Result<R> {
         let (node, task) = (&self.fs.node, &self.process().task);
         self.admit(path).await?;
+        if let Some(seen) = task.stores.try_look(node, dir, &look) {
+            return Ok(seen);
+        }
         if task.has_kin() && !self.is_others_input(dir, path) {
             task.views.doubt(dir);
         }
         self.sync(dir, path).await?;
         let look = move |view: &DirView| (look(view), view.info().crossed_at);
-        let (seen, crossed_at) = match node.try_look(dir, &look) {
+        let plain = |view: &DirView| view.info().store().is_none().then(|| look(view));
+        let (seen, crossed_at) = match node.try_look(dir, plain).flatten() {
             Some(seen) => seen,
-            None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await?,
+            None => {
+                let seen = self.wait(path, Awaited::Cluster, task.stores.look(node, dir, &look));
+                seen.await?.map_err(|why| why.at(path))?
+            }
         };
         if task.views.saw(dir, crossed_at) {
             Box::pin(self.sync_now(Vec::new(), path)).await?;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{AttemptEnd, Freed, Kind, Name, QueueOp, Refusal, Version};
+use weir_core::{AttemptEnd, Freed, GenId, Kind, Name, QueueOp, Refusal, Version};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::fs::Fs;
@@ -56,20 +56,24 @@ impl<'t> Outputs<'t> {
         }
         if let Some(mishap) = state.failure().as_deref().or(mishap.as_deref()) {
             self.abort(mishap).await;
-        } else if let Err(cause) = self.try_to_seal().await {
+        } else if let Err(cause) = self.try_to_seal(state.stores.written()).await {
             state.fail(&cause);
             self.abort(&cause).await;
         }
     }
 
     /// An error completes "it …".
-    async fn try_to_seal(&self) -> Result<(), String> {
+    async fn try_to_seal(&self, stores: Vec<(Name, GenId)>) -> Result<(), String> {
         if self.work.opened.lock().is_some_and(|(_, has_mixed)| has_mixed) {
             return Err(format!("opened two versions of {}", self.work.path));
         }
         try_join_all(self.files.iter().map(|growing| self.seal_one(growing))).await?;
         let own = self.files.iter().filter(|growing| self.work.matches(&growing.named.path()));
-        let own = Vec::from_iter(own.map(|growing| Version::of_file(growing.id)));
+        let is_writer = |path: &Name| self.fs.node.pipeline().is_own_name(&self.work.step, path);
+        let stores =
+            stores.into_iter().filter(|(path, _)| self.work.matches(path) && is_writer(path));
+        let own = own.map(|growing| growing.id).chain(stores.map(|(_, id)| id));
+        let own = Vec::from_iter(own.map(Version::of_file));
         if !own.is_empty() {
             let told = self.fs.node.tell_queue(&self.work.step, QueueOp::Own(own)).await;
             told.map_err(|refusal| format!("was counted as lost: {refusal}"))?;
@@ -169,6 +173,9 @@ impl<'t> Outputs<'t> {
         let is_input = match walk(node, path, false).await.ok()? {
             Walk::Found(_, entry) => match entry.kind {
                 Kind::File(file) => !file.current.failed_attempt().is_some_and(|it| it.is_of(step)),
+                Kind::Dir(_) if let Some(whole) = entry.store() => {
+                    !whole.task().is_some_and(|it| it.is_of(step))
+                }
                 Kind::Dir(_) => pipeline.dir_rule(path).is_some(),
                 Kind::Symlink(link) => link.maker.is_some_and(|it| !it.is_of(step)),
                 Kind::Pipe => false,

@@ -10,8 +10,10 @@ use weir_core::{
     Ending, GenId, Harvest, Milestone, Name, QueueOp, Refusal, Request, RootOp, ShardOp,
 };
 use weir_fs::Host as _;
+use weir_fs::stores::Sealing;
 use weir_node::awaiting::WANTED_FOR;
 use weir_process::descriptors::is_standard_error;
+use weir_rules::{FileRule, Keep};
 use weir_tasks::{Duty, Evidence, Life, Upshot};
 
 use crate::calls::caller::handed_marks;
@@ -97,6 +99,7 @@ impl End {
                     Upshot::Failed
                 }
                 Duty::Check => Box::pin(self.check()).await,
+                Duty::SealStores => Box::pin(self.seal_stores()).await,
                 Duty::EndFiles => Box::pin(self.end_files()).await,
                 Duty::Weigh => Box::pin(self.weigh()).await,
                 Duty::Protect => Box::pin(self.protect()).await,
@@ -168,6 +171,25 @@ impl End {
         upshot(is_well)
     }
 
+    async fn seal_stores(&self) -> Upshot {
+        let Parts { fs, state, .. } = &*self.task;
+        let Some(by) = state.identity.attempt else { return Upshot::Done };
+        let (is_attempt, mark) = (state.work().is_some(), state.gaps.mark.lock().clone());
+        let made_from = &|path: &Name| state.sources.inputs_of(path, None).0;
+        let sealed = state.stores.seal(&fs.node, by, Sealing { is_attempt, mark, made_from });
+        if let Ok(Err(mishap)) = self.task.while_member(state.signed(sealed).map(Ok)).await {
+            state.fail(&mishap);
+        }
+        upshot(state.failure().is_none())
+    }
+
+    async fn end_stores(&self) {
+        let Parts { fs, state, .. } = &*self.task;
+        let mishap = self.end.mishap().or(state.failure().as_deref().map(Into::into));
+        let mishap = (!self.life.is_well()).then(|| mishap.unwrap_or_else(|| "has failed".into()));
+        drop(self.task.while_member(state.end_stores(&fs.node, mishap.as_deref()).map(Ok)).await);
+    }
+
     async fn end_files(&mut self) -> Upshot {
         let Parts { fs, state, .. } = &*self.task;
         if self.life.is_well() {
@@ -201,6 +223,10 @@ impl End {
             self.life.is_well() && found.report.failed_count == 0 && state.failure().is_none();
         if is_well {
             found.read = state.reads.take_read_through(&fs.node).await;
+            let (pipeline, stores) = (fs.node.pipeline(), state.stores.read().into_iter());
+            let is_freed = |it: &FileRule| it.keep == Keep::UntilRead && it.is_reader(&run.step);
+            let stores = stores.filter(|(path, _)| pipeline.file_rule(path).is_some_and(is_freed));
+            found.read.extend(stores.map(|(_, id)| id));
         }
         let written = Vec::from_iter(found.files.iter().map(|it| it.named.path()));
         found.side_inputs = run.side_inputs.choose(&fs.node.pipeline(), &found.read, &written);
@@ -308,6 +334,7 @@ impl End {
 
     async fn undo(&self) -> Upshot {
         let Parts { fs, state, .. } = &*self.task;
+        self.end_stores().await;
         self.end_brought().await;
         if let Some(spared) = state.spared() {
             drop(self.task.while_member(spared.failed(&fs.node)).await);
@@ -402,6 +429,7 @@ impl End {
     async fn tidy(&mut self) -> Upshot {
         let Parts { fs, state, run, tag, .. } = &*self.task;
         self.found.report.ok = self.life.is_well();
+        self.end_stores().await;
         self.end_brought().await;
         if let Some(spared) = state.spared().filter(|_| self.life.is_well()) {
             drop(self.task.while_member(spared.succeeded(&fs.node)).await);

@@ -36,6 +36,7 @@ pub(super) async fn stop(fs: &Fs, state: &Arc<TaskState>, task: TaskId, cause: &
         let files = Vec::from_iter(some.iter().filter_map(|&id| fs.growing_files.get(id)));
         join_all(files.iter().map(|growing| growing.conclude(&fs.node))).await;
     }
+    state.end_stores(&fs.node, Some(cause)).await;
     let (cause, at_ns) = (format!("it {cause}"), weir_node::wall_ns());
     let ending = Ending { cause, at_ns, ..Ending::default() };
     // A refusal means that it has been counted as lost.

@@ -8,7 +8,7 @@ use crate::tasks::task::TaskState;
 /// Comes after the earlier attempts have been fenced. A newer attempt waits for it in turn.
 pub(super) async fn restore(fs: &Fs, state: &TaskState, step: &str) -> Result<(), Refusal> {
     let Some((earlier, _pass)) = state.earlier().zip(state.gate.pass()) else { return Ok(()) };
-    state.signed(earlier.restore(&fs.node, step)).await
+    state.signed(earlier.restore(&fs.node, step, &state.stores)).await
 }
 
 /// For a command that has exited 0. Fails its task if a file with a rule is as an earlier attempt left it.

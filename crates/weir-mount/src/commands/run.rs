@@ -238,5 +238,7 @@ impl Drop for Task {
         state.gatherer().inspect(|gatherer| gatherer.stop());
         state.conclude(|| Some("lost its `weir run`".into()));
         fs.runtime.spawn(fs.growing_files.clone().end_resting(state.clone()));
+        let (node, state) = (fs.node.clone(), state.clone());
+        fs.runtime.spawn(async move { state.end_stores(&node, Some("lost its `weir run`")).await });
     }
 }

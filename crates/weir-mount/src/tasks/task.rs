@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_core::{GenId, Name};
+use weir_fs::stores::Stores;
 use weir_fs::{Earlier, Identity, Spared};
 use weir_node::Gatherer;
 use weir_node::awaiting::Place;
@@ -104,6 +105,7 @@ pub(crate) struct TaskState {
     pub brought: Brought,
     pub remade: Remade,
     pub sources: Sources,
+    pub stores: Stores,
     pub gaps: Gaps,
     /// Set under `weir run`.
     pub piped: OnceLock<Box<Piped>>,
@@ -188,6 +190,7 @@ impl TaskState {
             brought: Brought::default(),
             remade: Remade::default(),
             sources,
+            stores: Stores::default(),
             gaps,
             piped: OnceLock::new(),
             others,
@@ -219,6 +222,13 @@ impl TaskState {
     /// Runs a change of this task's. A repeat may have the shards refuse those, if it has an id.
     pub fn signed<F: Future>(&self, change: F) -> impl Future<Output = F::Output> + use<F> {
         weir_fs::in_name_of(self.earlier().and(self.identity.task), change)
+    }
+
+    /// See [`Stores::end`].
+    pub async fn end_stores(&self, node: &weir_node::Node, mishap: Option<&str>) {
+        if let Some(by) = self.identity.attempt {
+            self.stores.end(node, by, mishap).await;
+        }
     }
 
     /// If it is an attempt of `weir work`, or a branch.

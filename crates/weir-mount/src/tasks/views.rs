@@ -186,6 +186,7 @@ mod tests {
                 meta: Default::default(),
                 kind: Kind::Dir(id(nth)),
                 maker: None,
+                store: None,
             };
             views.came_by(&Place { dir: DirId::ROOT, path: name.clone(), name }, &entry, || {
                 vec![id(1)]

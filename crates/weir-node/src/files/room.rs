@@ -150,6 +150,7 @@ fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
             stream,
             await_folders,
             short,
+            is_store: false,
             wait_limit: None,
         })
     };

@@ -199,7 +199,7 @@ impl Gatherer {
         let (node, path) = (&self.0.node, Name::from(path));
         let counted = match node.pipeline().dir_rule(&path)?.commit {
             DirCommit::Files { count, .. } => Some(count),
-            DirCommit::Exit | DirCommit::After(_) => None,
+            DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
         };
         let habits = &node.0.gathering.habits;
         Some(habits.visit(self.habit(&path)?, (dir, path.split().1), files.or(counted)))

@@ -159,7 +159,7 @@ impl Watch {
         let pipeline = node.pipeline();
         let counted = pipeline.dir_rule(&info.path).and_then(|rule| match rule.commit {
             DirCommit::Files { count, .. } => Some((rule, info.expected_files.unwrap_or(count))),
-            DirCommit::Exit | DirCommit::After(_) => None,
+            DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
         });
         let is_slice = match &self.wanted {
             Wanted::AllBut(_) => false,

@@ -27,6 +27,8 @@ pub(super) const WORK: &str = ".weir-saving-";
 const KEPT: &str = ".kept";
 /// Ends the name of the file that says where it is going.
 const BOUND_FOR: &str = ".to";
+/// Ends the name of a draft that is a folder.
+pub(super) const TREE: &str = ".tree";
 /// How often a work folder is emptied while its saver goes on filling it.
 const MOST_SWEEPS: usize = 64;
 
@@ -141,10 +143,27 @@ impl Fence {
             fs::fsync(aside)?;
         }
         for draft in drafts {
-            unless(Errno::NOENT, fs::unlinkat(work, &draft, AtFlags::empty()))?;
+            let mut draft = draft.into_bytes();
+            if draft.ends_with(TREE.as_bytes()) {
+                // Its saver must not put it in place when a part of it has gone.
+                let doomed = [&draft[..], b".gone"].concat();
+                unless(Errno::NOENT, fs::renameat(work, &draft[..], work, &doomed[..]))?;
+                draft = doomed;
+            }
+            remove_all(work, &draft)?;
         }
         Ok(())
     }
+}
+
+fn remove_all(dir: &OwnedFd, name: &[u8]) -> io::Result<()> {
+    let is_folder = kind_of(dir, name)? == Some(FileType::Directory);
+    if is_folder {
+        let folder = open_dir(dir, name)?;
+        list(&folder)?.iter().try_for_each(|below| remove_all(&folder, below.as_bytes()))?;
+    }
+    let flags = if is_folder { AtFlags::REMOVEDIR } else { AtFlags::empty() };
+    unless(Errno::NOENT, fs::unlinkat(dir, name, flags)).map(drop)
 }
 
 /// Opens one of weir's own folders, which is made if need be.

@@ -22,6 +22,7 @@ use crate::awaiting::past_links;
 pub struct Look {
     /// `None` if it is not there.
     pub version: Option<Version>,
+    /// It is a file or a store.
     pub is_file: bool,
     /// Where it leads, if it is a link to something in the mount.
     pub target: Option<Name>,
@@ -37,7 +38,7 @@ impl Look {
             Some(file) => matched_generation(step, file).map(|it| Version::of_file(it.id)),
             None => Some(Version::of(entry)),
         };
-        Self { version, is_file: entry.file().is_some(), ..Self::default() }
+        Self { version, is_file: entry.member().is_some(), ..Self::default() }
     }
 }
 
@@ -148,14 +149,14 @@ async fn first_freed(
             || rule.is_some_and(|it| it.readers.is_empty())
                 && output.is_some_and(|it| it.writer.as_deref() == Some(step));
         let is_freed = match &entry.kind {
-            Kind::Dir(dir) => {
+            Kind::Dir(dir) if entry.store.is_none() => {
                 pipeline
                     .files
                     .iter()
                     .any(|it| may_free_for(it, step) && it.path.can_match_below(&at))
                     && fresh.node.look(*dir, |view| view.info().forgotten.is_some()).await
             }
-            Kind::File(file) if is_input => match file.current.standing() {
+            _ if let Some(input) = entry.member().filter(|_| is_input) => match input.standing() {
                 GenStanding::Growing | GenStanding::Failed(_) => false,
                 // For each of the others, the command waits or gets an error, and can be run again.
                 GenStanding::Committed(Commit {
@@ -167,16 +168,14 @@ async fn first_freed(
                     is_cut_short: _,
                     is_left_out: _,
                 }) => {
-                    *is_read |= file.current.is_read_by(step);
+                    *is_read |= input.is_read_by(step);
                     if let Some(until) = until.clone().filter(|it| !outputs.contains_key(it)) {
                         let found = fresh.find(&until).await;
                         outputs.insert(until.clone(), found.and_then(|it| Awaited::new(until, it)));
                     }
                     let output = until.and_then(|until| outputs[&until].as_ref());
                     is_freed
-                        || output
-                            .zip(rule)
-                            .is_some_and(|(it, rule)| it.frees(&file.current, &at, rule))
+                        || output.zip(rule).is_some_and(|(it, rule)| it.frees(input, &at, rule))
                 }
             },
             _ => false,
@@ -222,8 +221,8 @@ async fn reached_from(fresh: &Fresh<'_>, mut path: Name, mut entry: Entry) -> Ve
         (path, entry) = (below.split().0.into(), target);
     }
     let mut all = Vec::new();
-    if let Kind::Dir(top) = entry.kind {
-        fresh.node.walk(top, |found| all.push((path.join(&found.path), found.entry))).await;
+    if let (Kind::Dir(top), None) = (&entry.kind, &entry.store) {
+        fresh.node.walk(*top, |found| all.push((path.join(&found.path), found.entry))).await;
     }
     all.push((path, entry));
     all

@@ -177,6 +177,7 @@ impl Scout {
         let info = self.node.look(id, |view| view.info().clone()).await;
         if let Some((version, made_ns)) = entry
             && self.each.matches(&path)
+            && info.head().is_none()
             && !self.is_own(info.maker).await
         {
             let pipeline = self.node.pipeline();
@@ -235,9 +236,10 @@ impl Scout {
         let dir = entry
             .as_ref()
             .and_then(|it| if let Kind::Dir(dir) = it.kind { Some(dir) } else { None });
+        let store = entry.as_ref().filter(|it| it.store.is_some() && self.each.matches(&path));
         if let Some(folder) = self.folders.get(&path) {
             if Some(folder.id) == dir {
-                return;
+                return store.into_iter().for_each(|entry| self.note_store(&path, entry));
             }
             below(&self.folders, &path)
                 .iter()
@@ -247,6 +249,13 @@ impl Scout {
                 .iter()
                 .chain([&path])
                 .for_each(|it| self.end(it, Condition::Gone));
+        }
+        if let Some((entry, dir)) = store.zip(dir) {
+            self.note_store(&path, entry);
+            if self.each.can_match_below(&path) {
+                self.follow(path, dir, None);
+            }
+            return;
         }
         let Some(entry) = entry else { return self.end(&path, Condition::Gone) };
         let (is_match, made_ns) = (self.each.matches(&path), entry.meta.ctime_ns);
@@ -297,6 +306,34 @@ impl Scout {
             }
             _ => self.end(&path, Condition::Gone),
         }
+    }
+
+    /// A store is a match as a file is, but its attempt needs no slot until it has committed.
+    fn note_store(&mut self, path: &Name, entry: &Entry) {
+        let (pipeline, version) = (self.node.pipeline(), Version::of(entry));
+        let Some(whole) = entry.store() else { return };
+        let is_listed = |path| pipeline.dir_rule(path).is_some_and(|it| it.is_reader(&self.step));
+        let is_writer =
+            pipeline.dir_rule(path).is_some_and(|it| it.writer.as_deref() == Some(&self.step));
+        let condition = match whole.state {
+            _ if whole.is_left_out && is_listed(path.split().0) => {
+                return self.end(path, Condition::Gone);
+            }
+            State::Freed(_) => {
+                self.seen.entry(path.clone()).or_insert((version, Condition::Freed));
+                return self.end(path, Condition::Freed);
+            }
+            State::Committed(_) => Condition::Ready,
+            // An attempt that changes its match is still working on the version before.
+            _ if whole.task().is_some_and(|it| it.is_of(&self.step)) && is_writer => return,
+            _ if whole.task().is_some_and(|it| it.is_of(&self.step)) => Condition::Ready,
+            State::Failed(_) => Condition::Failed,
+            State::Growing if is_listed(path) => Condition::Unfired,
+            State::Growing => Condition::Ready,
+        };
+        let home = (whole.state == State::Growing).then_some(&whole.id.home);
+        let near = whole.holders.iter().chain(home).map(|it| it.node()).collect();
+        self.sight(path, version, condition, near, entry.meta.ctime_ns);
     }
 
     /// Whether `maker` is one of the step's attempts, and not another of its tasks.

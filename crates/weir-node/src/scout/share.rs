@@ -140,8 +140,8 @@ fn weigh(view: &DirView, names: &[Name]) -> Result<u64, Name> {
     {
         return Err(names[nth].clone());
     }
-    let files = entries.iter().flatten().filter_map(Entry::file);
-    Ok(files.filter_map(|file| file.current.state.sum()).map(|sum| sum.bytes).sum())
+    let files = entries.iter().flatten().filter_map(Entry::member);
+    Ok(files.filter_map(|member| member.state.sum()).map(|sum| sum.bytes).sum())
 }
 
 /// It waits as a listing does, and returns only if that would end in an error.

@@ -187,6 +187,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         copies: crate::Copies::default(),
         save_to: facts.permanent.then(|| PERMANENT_DIR.into()),
         separate: facts.permanent,
+        is_store: false,
         wait_limit: None,
     }
 }
@@ -226,6 +227,7 @@ fn dir_rule(path: Pattern, Region { facts, span, .. }: &Region) -> Result<Option
         readers: facts.readers.into_iter().collect(),
         commit,
         short: None,
+        is_store: false,
         wait_limit: None,
     }))
 }

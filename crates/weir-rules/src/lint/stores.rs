@@ -7,7 +7,8 @@ use crate::pattern::Example;
 use crate::{Draft, FileRule};
 
 pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
-    let saves_stores = |rule: &&FileRule| rule.save_to.is_some() && !rule.separate;
+    let saves_stores =
+        |rule: &&FileRule| rule.save_to.is_some() && !rule.separate && !rule.is_store;
     let plain = draft.pipeline.files.iter().filter(saves_stores).filter(|rule| !is_deep(rule));
     let stores = HashSet::<_>::from_iter(plain.map(|rule| (rule.path.as_str(), &rule.save_to)));
     for (rule, span) in draft.pipeline.files.iter().zip(&draft.file_spans) {
@@ -49,6 +50,7 @@ pub(crate) fn store_broken_by<'r>(rule: &FileRule, all: &'r [FileRule]) -> Optio
         Vec::from_iter(all.iter().take_while(|it| !std::ptr::eq(*it, rule)).map(|it| &it.path));
     let is_broken = |&(index, store): &(usize, &FileRule)| {
         !store.separate
+            && !store.is_store
             && !is_deep(store)
             && store.save_to == rule.save_to
             && matches!(store.path.example(&earlier[..index]), Example::Found(top)

@@ -22,7 +22,8 @@ enum Command {
     Scans(Seeds),
     /// Lead tasks from their starts to the freeing of their inputs, and print each seed that frees one too soon
     Lives(Seeds),
-
+    /// Make, change and read stores at once, and print each seed that shows a reader no whole version
+    Stores(Seeds),
     /// Garble messages and log records at random, and print each seed that makes a core panic
     Garble(Seeds),
     /// Run one night and print what happens in it
@@ -40,7 +41,9 @@ enum Command {
         /// The seed is one of `lives`
         #[arg(long, conflicts_with_all = ["model", "three_copies", "scans"])]
         lives: bool,
-
+        /// The seed is one of `stores`
+        #[arg(long, conflicts_with_all = ["model", "three_copies", "scans", "lives"])]
+        stores: bool,
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
         log: tracing::Level,
@@ -68,6 +71,7 @@ enum Kind {
     ThreeCopies,
     Scans,
     Lives,
+    Stores,
 }
 
 fn main() -> ExitCode {
@@ -77,19 +81,19 @@ fn main() -> ExitCode {
         Command::ThreeCopies(seeds) => nights(seeds, Kind::ThreeCopies),
         Command::Scans(seeds) => nights(seeds, Kind::Scans),
         Command::Lives(seeds) => nights(seeds, Kind::Lives),
-
+        Command::Stores(seeds) => nights(seeds, Kind::Stores),
         Command::Garble(seeds) => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
             seeds.all().filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, model, three_copies, scans, lives, log } => {
+        Command::Replay { seed, model, three_copies, scans, lives, stores, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
             let kind = match (model, three_copies, scans) {
                 (true, ..) => Kind::Model,
                 (_, true, _) => Kind::ThreeCopies,
                 (.., true) => Kind::Scans,
-
                 _ if lives => Kind::Lives,
+                _ if stores => Kind::Stores,
                 _ => Kind::Night,
             };
             match kind {
@@ -98,6 +102,7 @@ fn main() -> ExitCode {
                 Kind::ThreeCopies => println!("{:?}", three_copies::plan(seed)),
                 Kind::Scans => println!("{:?}", model::scans::plan(seed)),
                 Kind::Lives => println!("{:?}", model::lives::plan(seed)),
+                Kind::Stores => println!("{:?}", model::stores::plan(seed)),
             }
             run(seed, kind).inspect(|report| println!("{report:?}")).is_some()
         }
@@ -113,6 +118,7 @@ fn run(seed: u64, kind: Kind) -> Option<Report> {
         Kind::ThreeCopies => three_copies::run,
         Kind::Scans => model::scans::run,
         Kind::Lives => model::lives::run,
+        Kind::Stores => model::stores::run,
     };
     let cause = match catch_unwind(|| run(seed)) {
         Ok(Ok(report)) => return Some(report),

@@ -25,6 +25,10 @@ impl Caller for Task {
         &self.identity
     }
 
+    fn stores(&self) -> &weir_fs::stores::Stores {
+        &self.stores
+    }
+
     fn is_writing(&self, _: &Entry) -> bool {
         false
     }
@@ -58,14 +62,17 @@ impl Caller for Task {
     async fn look<R>(
         &self,
         dir: DirId,
-        _: &Name,
-        look: impl Fn(&DirView) -> R + Send,
+        path: &Name,
+        look: impl Fn(&DirView) -> R + Send + Sync,
     ) -> Result<R> {
+        if let Some(seen) = self.stores.try_look(&self.fs, dir, &look) {
+            return Ok(seen);
+        }
         if !self.synced.borrow().contains(&dir) {
             self.fs.sync(Topic::Dir(dir)).await;
             self.synced.borrow_mut().insert(dir);
         }
-        Ok(self.fs.look(dir, look).await)
+        self.stores.look(&self.fs, dir, &look).await.map_err(|why| why.at(path))
     }
 
     async fn is_in_open(&self) -> bool {

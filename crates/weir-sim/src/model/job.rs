@@ -27,7 +27,7 @@ impl Task {
     pub async fn fill_folder(&self) -> Result<bool, Refusal> {
         let (fs, attempt, name) = (&self.fs, self.attempt, folder(&self.round));
         let (meta, author) = (signed_by(attempt), Some(Author::Task(attempt)));
-        fs.restore_earlier_attempts("job", attempt).await?;
+        fs.restore_earlier_attempts("job", attempt, &self.stores).await?;
         let entry = match fs.resolve(&name, true).await {
             Ok((_, entry)) => entry,
             Err(_) => fs.mkdir(DirId::ROOT, name, meta, Some(attempt)).await?,

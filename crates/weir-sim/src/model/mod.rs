@@ -13,6 +13,7 @@ mod job;
 pub mod lives;
 mod round;
 pub mod scans;
+pub mod stores;
 mod tree;
 
 use std::cell::Cell;

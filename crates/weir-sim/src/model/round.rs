@@ -57,6 +57,7 @@ pub struct Task {
     pub step: Arc<str>,
     pub identity: Identity,
     pub earlier: Earlier,
+    pub stores: weir_fs::stores::Stores,
     /// The directories whose views it has brought up to date.
     pub synced: RefCell<BTreeSet<DirId>>,
     pub is_incomplete: Cell<bool>,
@@ -123,6 +124,7 @@ impl Task {
             earlier: Earlier::of(&started),
             synced: RefCell::default(),
             is_incomplete: Cell::default(),
+            stores: Default::default(),
         };
         let run = async {
             let succeeded = tokio::select! {

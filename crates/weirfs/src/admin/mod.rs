@@ -348,7 +348,7 @@ pub struct Pile {
 }
 
 /// Counts of failed files.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Restored {
     pub files: u64,
     /// New ones, of the tasks that had rewritten those.

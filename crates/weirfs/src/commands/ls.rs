@@ -106,6 +106,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         failed: None,
     };
     let generation = match &listed.entry.kind {
+        Kind::Dir(_) if let Some(whole) = listed.entry.store() => whole,
         Kind::Dir(dir) => return Row { shard: Some(dir.shard().0), ..plain("directory") },
         Kind::Symlink(_) => return plain("symlink"),
         Kind::Pipe if listed.entry.meta.mode & weir_core::Meta::SOCKET != 0 => {

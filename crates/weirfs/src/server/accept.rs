@@ -52,7 +52,10 @@ impl Server {
         let keeps_other_versions = entry.keeps_other_versions();
         let file = match entry.kind {
             Kind::File(file) => file,
-            Kind::Dir(dir) => return self.accept_folders(dir).await,
+            Kind::Dir(dir) => {
+                let stores = self.accept_stores(path).await?;
+                return Ok(stores + self.accept_folders(dir).await?);
+            }
             Kind::Symlink(_) | Kind::Pipe => bail!("it is not a file"),
         };
         ensure!(matches!(file.current.state, State::Failed(_)), "it has been written again");

@@ -152,7 +152,9 @@ impl Server {
                 self.node.call(Request::Shard(dir.shard(), note)).await?;
                 accepted += 1;
             }
-            let Some(maker) = info.last_maker() else { continue };
+            let Some(maker) = info.last_maker().filter(|_| info.store().is_none()) else {
+                continue;
+            };
             let ending = self.node.call(Request::Query(Query::Maker(maker))).await;
             if let Err(Refusal::Invalid(_)) = ending {
                 let note = ShardOp::Note(dir, Note::Accepted(maker.number));

@@ -18,6 +18,7 @@ pub mod record;
 pub mod saved;
 mod scans;
 mod signals;
+mod stores;
 mod task_socket;
 mod tasks;
 mod trees;

@@ -19,8 +19,8 @@ use super::Server;
 use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
 use crate::text;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-const NO_RULE: &str = "no rule gives it a save_to folder";
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub(super) const NO_RULE: &str = "no rule gives it a save_to folder";
 
 pub(super) async fn leave_mark(node: weir_node::Node) {
     let mut changes = node.roster_changes();
@@ -49,6 +49,15 @@ impl Server {
     ///
     /// The proof is made last: whatever a wait has let change is judged afresh.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
+        if let Some(top) = self.node.pipeline().store_top(path) {
+            Box::pin(self.wait_store_saved(&top.into(), caller)).await?;
+            let is_whole = top.len() == path.len();
+            ensure!(
+                is_whole || self.node.resolve(path, true).await.is_ok(),
+                "its store has no such name"
+            );
+            return Ok(());
+        }
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
         if let Some(why) = self.node.pipeline().unserved_within(path) {
             bail!("{why}, and run `weir apply`");
@@ -118,7 +127,7 @@ impl Server {
         Ok(())
     }
 
-    async fn await_saved(&self, path: &Name) -> Result<()> {
+    pub(super) async fn await_saved(&self, path: &Name) -> Result<()> {
         match self.node.await_saved(path).await {
             Ok(()) => Ok(()),
             Err((lost, false)) => {
@@ -242,6 +251,8 @@ impl Server {
         let mut visit = |found: Walked| {
             let is_saved = pipeline.save_to(&found.path).is_some();
             filled.insert(found.dir);
+            has_saved |=
+                found.entry.store.is_some() && pipeline.store_saved_to(&found.path).is_some();
             if matches!(found.entry.kind, Kind::File(_) | Kind::Symlink(_)) {
                 (has_files, has_saved) = (true, has_saved || is_saved);
             }

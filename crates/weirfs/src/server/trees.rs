@@ -28,6 +28,7 @@ impl Server {
         if saved {
             return self.wait_saved(path, caller).await;
         }
+        self.refuse_own_store(path, caller).await?;
         let whole = || weir_node::awaiting::await_whole(&self.node, path, caller);
         whole().await?;
         if self.node.seek_missing_at(path).await {
@@ -39,9 +40,27 @@ impl Server {
     /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
     /// those same tasks had added go too, with their new links.
     pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
+        match self.restore_stores(top).await? {
+            None => self.restore_files(top).await,
+            Some(stores) if self.node.pipeline().rule_of_store(top).is_some() => Ok(stores),
+            // A folder with stores need have no other failure.
+            Some(stores) => Ok(match self.restore_files(top).await {
+                Ok(rest) => Restored {
+                    files: stores.files + rest.files,
+                    left: stores.left + rest.left,
+                    ..rest
+                },
+                Err(_) => stores,
+            }),
+        }
+    }
+
+    async fn restore_files(&self, top: &Name) -> Result<Restored> {
         let (parent, entry) = self.node.resolve(top, true).await?;
+        let pipeline = self.node.pipeline();
         let (mut failed, mut folders, mut links) = (Vec::new(), Vec::new(), Vec::new());
         let mut sort = |found: Walked| match &found.entry.kind {
+            _ if pipeline.store_top(&top.join(&found.path)).is_some() => {}
             Kind::File(file) if matches!(file.current.state, State::Failed(_)) => {
                 failed.push(found)
             }
@@ -118,6 +137,7 @@ impl Server {
             },
         };
         ensure!(recursive || !matches!(entry.kind, Kind::Dir(_)), "it is a directory; add -r");
+        self.node.spoil_store(dir, "`weir rm` has removed a part of it").await?;
         let found = Walked { dir, path: path.clone(), entry };
         let remove = async {
             let early = Box::pin(self.let_results_commit(&found)).await?;

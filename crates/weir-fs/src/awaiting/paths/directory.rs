@@ -23,6 +23,9 @@ pub(super) async fn await_dir(
     path: &Name,
     caller: Option<Attempt>,
 ) -> Result<()> {
+    if node.pipeline().is_inside_store(path) {
+        return Ok(());
+    }
     let has_no_rule = |pipeline: &Pipeline| pipeline.dir_rule(path).is_none();
     let inflows =
         |it: &Pipeline| if has_no_rule(it) { inflows(it, path, caller) } else { Vec::new() };
@@ -136,7 +139,7 @@ async fn are_files_settled(
     let pipeline = node.pipeline();
     let visit = |Walked { path, entry, .. }| {
         let path = top.join(&path);
-        match entry.file().map(|file| &file.current) {
+        match entry.member() {
             Some(&Generation { state: State::Growing, author, .. }) => {
                 let is_callers = caller.is_some_and(|it| author == Some(Author::Task(it)));
                 let needs_exit =

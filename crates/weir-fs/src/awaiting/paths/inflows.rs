@@ -80,7 +80,7 @@ async fn speaks_for(node: &Fs<impl Host>, top: &[u8], path: &Name, inflow: &Infl
     match node.pipeline().dir_rule(top).map(|rule| &rule.commit) {
         Some(DirCommit::Files { .. }) | None => true,
         _ if info.expected_files.is_some() => false,
-        Some(DirCommit::After(_)) => true,
+        Some(DirCommit::After(_) | DirCommit::Maker) => true,
         Some(DirCommit::Exit) => info.worked_at() < node.roster(|roster| roster.night_began(step)),
     }
 }

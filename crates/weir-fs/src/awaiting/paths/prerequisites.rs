@@ -61,6 +61,10 @@ async fn counts(node: &Fs<impl Host>, path: &Name) -> Result<bool> {
             return directory_counts(node, DirId::ROOT, &path).await;
         }
         let Walk::Found(place, entry) = walk(node, &path, true).await? else { break };
+        if let Some(top) = node.look(place.dir, |view| Some(view.info().store()?.top)).await {
+            node.sync(Topic::Dir(top)).await;
+            return Ok(node.look(top, |view| view.info().is_complete_at(&view.info().path)).await);
+        }
         return match entry.kind {
             Kind::File(file) => Ok(file.current.state.sum().is_some()
                 && match node.roster(|roster| roster.retry_awaited_for(&file.current)) {

@@ -27,6 +27,10 @@ impl Caller for Call {
         Call::identity(self)
     }
 
+    fn stores(&self) -> &weir_fs::stores::Stores {
+        &self.process().task.stores
+    }
+
     fn is_writing(&self, entry: &Entry) -> bool {
         self.fs.growing_here(entry).is_some_and(|it| it.is_written_by(self.process()))
     }
@@ -70,7 +74,7 @@ impl Caller for Call {
         &self,
         dir: DirId,
         path: &Name,
-        look: impl Fn(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send + Sync,
     ) -> impl Future<Output = Result<R>> {
         Call::look(self, dir, path, look)
     }

@@ -32,7 +32,11 @@ pub(super) async fn will_add(call: &Call, place: &Place) -> Result<()> {
         Some(it) => it.has_failed || node.roster(|all| all.is_retired(it.node)),
         None => process.task.directories.has_written_in(&info.path).is_some(),
     };
-    if !is_vacant || info.maker.is_some() || node.pipeline().dir_rule(&info.path).is_some() {
+    if !is_vacant
+        || info.maker.is_some()
+        || info.store().is_some()
+        || node.pipeline().dir_rule(&info.path).is_some()
+    {
         return Ok(());
     }
     let command = digest(0, [&weir_process::command_line(process.pid).await[..]]);

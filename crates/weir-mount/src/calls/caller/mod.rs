@@ -16,6 +16,7 @@ pub mod programs;
 pub mod read_only;
 pub mod sharing;
 pub mod stale;
+pub mod stores;
 pub mod taking;
 pub mod tar;
 pub mod until;

@@ -79,6 +79,7 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     super::guests::refuse(call, &place.path).await?;
     let adds = effect != Effect::Removes;
+    super::stores::will_change(call, place, !adds).await?;
     let (node, identity) = (&call.fs.node, call.identity());
     if adds && node.try_look(place.dir, |view| view.info().work.held_for.is_some()) != Some(false) {
         call.wait(&place.path, Awaited::Cluster, Box::pin(end_old_holds(node, place.dir))).await?;

@@ -1,6 +1,7 @@
 //! From a FUSE inode and a name to a place in a directory.
 
 use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
+use weir_fs::inputs::store;
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
@@ -55,10 +56,14 @@ pub(crate) async fn place_below(
 /// For a call in a directory that has been removed. Its writer may make it again, so a listed reader is
 /// sent along its path once more. One that stands in the directory gets the error, and its task fails.
 pub(crate) async fn dir_gone(call: &Call, path: &Name) -> Error {
+    if call.process().task.stores.has_seen_at(path) {
+        return Why::StoreChanged.at(path);
+    }
     let pipeline = call.fs.node.pipeline();
     let is_awaited =
         |step: &str| pipeline.awaits_name(step, path) || pipeline.awaits_below(step, path);
-    match call.is_step(is_awaited) && !programs::is_remover(call).await {
+    let is_in_input = pipeline.store_top(path).is_some_and(|top| store::is_awaited(call, top));
+    match (call.is_step(is_awaited) || is_in_input) && !programs::is_remover(call).await {
         true => Error::plain(libc::ESTALE),
         false => Error::plain(libc::ENOENT),
     }
@@ -104,7 +109,13 @@ async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
             Walk::Found(..) => return Err(Error::plain(libc::ENOTDIR)),
             Walk::Missing(place) => {
                 let maker = call.process().task.identity.attempt;
-                let made = call.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker);
+                let (node, meta) = (&call.fs.node, new_meta(0o755));
+                let made = async {
+                    match call.process().task.stores.mkdir(node, maker, &place, meta).await {
+                        Some(made) => made,
+                        None => node.mkdir(place.dir, place.name.clone(), meta, maker).await,
+                    }
+                };
                 let _pass = call.pass(path)?;
                 match call.process().task.signed(made).await {
                     Ok(_) | Err(Refusal::Exists) => {}

@@ -96,6 +96,12 @@ async fn will_take(call: &Call, place: &Place, entry: &Entry, inode: Option<u64>
     let Some(earlier) = call.process().task.earlier().filter(|it| it.may_take()) else {
         return Ok(());
     };
+    // A store's last version has it.
+    if call.fs.node.pipeline().store_top(&place.path).is_some()
+        && entry.store().is_none_or(|it| it.state.sum().is_none())
+    {
+        return Ok(());
+    }
     if !earlier.may_have_overwritten(place) && is_new(call, place, entry).await? {
         return Ok(());
     }

@@ -1,7 +1,8 @@
 //! From a name to its entry, or to a placeholder.
 
-use weir_core::Name;
+use weir_core::{Kind, Name};
 use weir_fs::inputs::short;
+use weir_fs::inputs::store::{Door, Need, knock};
 use weir_fs::listing::FileKind;
 use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::syscall::{self, Syscall};
@@ -11,7 +12,7 @@ use crate::calls::caller::{guests, inputs, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::{placeholder, renamed};
 use crate::calls::stat::attributes::Attributes;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, Why};
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder};
 use crate::processes::mkdirs;
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -40,6 +41,19 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         _ => return Err(Error::plain(libc::ENOTDIR)),
     };
+    let door = match dir {
+        Ok(dir) => knock(call, dir, &name, Need::Names).await?,
+        Err(_) => Door::Outside,
+    };
+    if let (Door::Shut(_), Ok(dir)) = (&door, dir) {
+        // To show anything else for a folder would take it from under the writer's programs on this node.
+        let (place, entry) = places::place_in(call, dir, name.clone()).await?;
+        if !entry.is_some_and(|it| matches!(it.kind, Kind::Dir(_)))
+            && let Some(placeholder) = placeholder::in_store(call, place.path).await
+        {
+            return Ok(show(call, parent_id, placeholder, false));
+        }
+    }
     let path = match dir {
         Ok(dir) if mkdirs::is_hidden(&call.process().mkdirs, call.tid, dir, &name) => {
             return Err(Error::plain(libc::ENOENT));
@@ -62,6 +76,9 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
             }
             (place, None) => {
                 short::check_found(call, &place, None).await?;
+                if door == Door::Outside && call.process().task.stores.has_seen_at(&place.path) {
+                    return Err(Why::StoreChanged.at(&place.path));
+                }
                 let would_wait = |pipeline: &weir_rules::Pipeline, step: &str, way: &Name| {
                     let path = way.join(&place.name);
                     pipeline.awaits_name(step, &path)

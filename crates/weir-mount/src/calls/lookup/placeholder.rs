@@ -10,9 +10,11 @@
 
 use weir_core::Name;
 use weir_fs::inputs::parts::Whole;
+use weir_fs::inputs::store::is_awaited;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
+use crate::calls::caller::places;
 use crate::calls::caller::programs::{self, CHECKING_PROGRAMS};
 use crate::ids::inode::{OnStat, Placeholder};
 
@@ -35,6 +37,14 @@ struct Expected {
 pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> {
     let step = call.process().task.step.as_deref()?;
     let pipeline = call.fs.node.pipeline();
+    if let Some(top) = pipeline.store_top(&path) {
+        // A name that is missing from a store which is there is no input that may yet come.
+        let may_come = is_awaited(call, top)
+            && (top.len() == path.len()
+                || places::existing_dir(call, &top.into()).await.ok()?.is_none())
+            && !programs::changes_names(call).await;
+        return if may_come { in_store(call, path).await } else { None };
+    }
     let file_rule = pipeline.file_rule(&path);
     let file = file_rule.is_some_and(|rule| rule.is_reader(step));
     let dir = !pipeline.awaited_below(step, &path).is_empty();
@@ -81,6 +91,27 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
         Syscall::Unknown => (true, OnStat::Missing),
     };
     Some(Placeholder { path, is_dir, stat })
+}
+
+/// What a LOOKUP shows in place of a name whose store is missing or has yet to commit, so that its caller comes to
+/// a call where it can wait. One that is to make or remove the name is shown the truth, and is then refused.
+pub(super) async fn in_store(call: &Call, path: Name) -> Option<Placeholder> {
+    let is_last = async |address| {
+        syscall::path(call.tid, address).await.is_some_and(|passed| ends_at(&passed, &path))
+    };
+    let stat = match syscall::current(call.tid).await {
+        Syscall::Naming => return None,
+        Syscall::Open { flags, .. } if flags & libc::O_EXCL != 0 => return None,
+        Syscall::Open { flags, path_address }
+            if flags & libc::O_NOFOLLOW != 0 && is_last(path_address).await =>
+        {
+            let is_dir = flags & libc::O_DIRECTORY != 0;
+            return Some(Placeholder { path, is_dir, stat: OnStat::Waits });
+        }
+        Syscall::LinkAttribute { path_address } if is_last(path_address).await => OnStat::Waits,
+        _ => OnStat::Link,
+    };
+    Some(Placeholder { path, is_dir: false, stat })
 }
 
 /// Whether the caller is to wait for a missing name with no rule, such as a chunk of a store that it reads.

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
+use weir_fs::inputs::store::Need;
 use weir_fs::inputs::{missing, retry, short};
 use weir_fs::listing::{FileKind, Item, Snapshot, Stream, await_members};
 use weir_node::awaiting::walk;
 use weir_rules::{DirRule, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, places};
+use crate::calls::caller::{guests, inputs, places, stores};
 use crate::calls::names::unruled;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -30,19 +31,31 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
     guests::refuse(call, &path).await?;
     let pipeline = node.pipeline();
+    let is_in_store = match dir {
+        Some(dir) => stores::enter(call, dir.id, &path, Need::Names).await,
+        None => stores::await_behind(call, &path).await,
+    }?;
     let rule = pipeline.dir_rule(&path).filter(|rule| call.is_step(|step| rule.is_reader(step)));
+    let rule = rule.filter(|_| !is_in_store);
     let streams = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
     let again = || {
         let want = if streams { Want::List } else { Want::Read };
         call.second_walk(SecondWalk { path: path.clone(), want, fetched: None })
     };
     let Some(dir) = dir else {
+        if is_in_store {
+            return Err(again());
+        }
         if rule.is_none() && !Box::pin(unruled::awaits_missing(call, &path)).await {
             return Err(Error::plain(libc::ENOENT));
         }
         Box::pin(missing::await_file_or_dir(call, &path)).await?;
         return Err(again());
     };
+    // The store that it has waited for may have taken this one's place.
+    if pipeline.store_top(&path).is_some() && path_of(call, dir).await? != path {
+        return Err(again());
+    }
     Box::pin(inputs::check_not_left_behind(call, (dir.id, &path), is_awaited)).await?;
     if rule.is_some() {
         retry::await_retry(call, &path).await?;
@@ -56,6 +69,7 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         gatherer.lists((dir.id, &path), dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
+        (None, _) if is_in_store => Names::Current(Mutex::default()),
         (None, _) => match unruled::open(call, dir.id, &path).await {
             Err(Error { why: Why::Gone, .. }) => {
                 await_successor(call, &path).await?;

@@ -37,8 +37,13 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     notes::will_make_dir(call, place).await?;
     let maker = call.process().task.identity.attempt;
     let is_held = Box::pin(notes::holds_new_dir(call, &place.path)).await?;
-    let made =
-        call.fs.node.mkdir_held(place.dir, place.name.clone(), new_meta(mode), maker, is_held);
+    let (node, meta) = (&call.fs.node, new_meta(mode));
+    let made = async {
+        match call.process().task.stores.mkdir(node, maker, place, meta).await {
+            Some(made) => made,
+            None => node.mkdir_held(place.dir, place.name.clone(), meta, maker, is_held).await,
+        }
+    };
     match call.logged(&place.path, made).await? {
         Ok(entry) => {
             call.process().task.made.named(place.dir, &entry);

@@ -40,7 +40,9 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let _unlocked = Box::pin(twin_locks::will_remove(call, &place, entry.as_ref())).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
     let is_by_writer = is_own && saving::takes_copy(call, &place.path).await?;
-    let sparing = process.task.spared().zip(entry.as_ref()).and_then(|(spared, entry)| {
+    let spared =
+        process.task.spared().filter(|_| !call.fs.node.pipeline().is_inside_store(&place.path));
+    let sparing = spared.zip(entry.as_ref()).and_then(|(spared, entry)| {
         let may_be_a_peers = process.task.work().is_some_and(|it| !place.path.is_within(&it.path))
             && !process.task.earlier().is_some_and(|it| it.may_have_read(&place.path));
         spared.removal(&call.fs.node, &place, entry, may_be_a_peers, is_by_writer)

@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, notes, places, taking};
+use crate::calls::caller::{attempts, notes, places, stores, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{
     hard_links, make, remove, restored, saving, stranded, thinning, twin_locks, unfinished,
@@ -50,6 +50,7 @@ async fn try_rename(
     let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
+    Box::pin(stores::will_rename(call, &from, &to)).await?;
     attempts::will_write_over(call, &to);
     Box::pin(taking::will_rename(call, &from, &to, no_replace)).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
@@ -121,6 +122,7 @@ async fn try_rename(
     }
     if let Kind::Dir(dir) = entry.kind {
         call.process().task.views.note_taken(dir);
+        call.process().task.stores.moved(&from.path, &to.path);
         // The kernel moves its FUSE inode too.
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));

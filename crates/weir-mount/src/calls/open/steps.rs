@@ -5,12 +5,13 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use weir_core::Name;
 use weir_fs::inputs::retry;
+use weir_fs::inputs::store::Need;
 use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::until;
-use crate::calls::caller::{guests, read_only, sharing};
+use crate::calls::caller::{guests, read_only, sharing, stores};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{for_shelf, new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
@@ -107,6 +108,12 @@ pub(crate) async fn open_node(
     let inode = call.fs.inodes.get(fuse_ino)?;
     let (node, path) = match &*inode {
         Inode::File(node) => (Some(node), node.named.path()),
+        Inode::Placeholder(it)
+            if it.stat == OnStat::Waits && stores::await_behind(call, &it.path).await? =>
+        {
+            let (path, want) = (it.path.clone(), Want::of(access));
+            return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
+        }
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
         _ => return Err(Error::plain(libc::EISDIR)),
     };
@@ -119,6 +126,11 @@ pub(crate) async fn open_node(
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;
+    if let Some(node) =
+        node.filter(|it| !in_create && !access.will_write() && !it.named.unlinked.load(SeqCst))
+    {
+        stores::enter(call, node.named.dir(), &path, Need::Bytes).await?;
+    }
     if let Some(node) = node.filter(|node| access.may_write() && node.named.unlinked.load(SeqCst)) {
         read_only::refuse_change(call, &node.named).await?;
     }

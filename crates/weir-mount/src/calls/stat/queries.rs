@@ -8,7 +8,7 @@ use crate::calls::call::Call;
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::handles::handle::Content;
-use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
+use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Placeholder};
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn access(call: &Call, fuse_ino: u64, wanted: u16) -> Result<()> {
@@ -60,7 +60,18 @@ pub(crate) async fn getxattr(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<
         Inode::File(node) if name == b"user.weir.incomplete" => return mark(call, node).await,
         Inode::Dir(dir) if name == b"user.weir.incomplete" => {
             let short = call.look(dir.id, &dir.path(), |view| view.info().short.clone()).await?;
-            return short.map(|it| it.mark.to_string().into()).ok_or(Error::plain(libc::ENODATA));
+            let mark =
+                store_of(call, dir).await?.and_then(|it| it.incomplete).or(short.map(|it| it.mark));
+            return mark.map(|it| it.to_string().into()).ok_or(Error::plain(libc::ENODATA));
+        }
+        Inode::Dir(dir) if name == b"user.weir.state" => {
+            match store_of(call, dir).await?.map(|it| it.state) {
+                Some(State::Growing) => ("growing", 0),
+                Some(State::Committed(_)) => ("committed", 0),
+                Some(State::Failed(_)) => ("failed", 0),
+                Some(State::Freed(_)) => ("freed", 0),
+                None => return Err(Error::plain(libc::ENODATA)),
+            }
         }
         Inode::File(node) if name.starts_with(b"user.weir.") => condition(call, node).await?,
         // `ls -l` asks each file for its label and its ACL, until it is told that there are none to be had.
@@ -74,6 +85,11 @@ pub(crate) async fn getxattr(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<
         b"user.weir.safe_bytes" => Ok(safe_bytes.to_string().into()),
         _ => Err(Error::plain(libc::ENODATA)),
     }
+}
+
+async fn store_of(call: &Call, dir: &Dir) -> Result<Option<weir_core::Generation>> {
+    let Some(named) = &dir.named else { return Ok(None) };
+    Ok(call.entry_of(named).await?.and_then(|entry| entry.store).map(|whole| *whole))
 }
 
 /// From the log, since a reader may get its end-of-file before this node's view shows the commit.

@@ -14,7 +14,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, handed_marks, name_locks, notes, taking, until};
+use crate::calls::caller::{attempts, handed_marks, name_locks, notes, stores, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -50,6 +50,7 @@ pub(crate) async fn start(
     origin: Origin<'_>,
 ) -> Result<Hold> {
     let (node, path) = (&call.fs.node, &place.path);
+    stores::refuse_file(call, path)?;
     // Nobody may join a copy before it is whole. The other origins' callers see to that.
     let moved = match origin {
         Origin::Moved { entry, .. } => Some(call.fs.inodes.named(from.clone(), entry)),

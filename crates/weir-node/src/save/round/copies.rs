@@ -21,7 +21,7 @@ const MOST_FILES: usize = 1024;
 /// A round ends before the first file whose drafter has this much to copy already.
 const MOST_BYTES_EACH: u64 = 256 << 20;
 /// A smaller file is fetched in less time than it takes to call its holder.
-const LEAST_COMMISSIONED_BYTES: u64 = 4 << 20;
+pub(super) const LEAST_COMMISSIONED_BYTES: u64 = 4 << 20;
 /// On all nodes together. Each takes a connection of the saver's.
 const MOST_DRAFTS_AT_ONCE: usize = 128;
 /// A holder that has failed to make a draft is asked for no other for this long.
@@ -147,7 +147,11 @@ impl Round<'_> {
     }
 
     /// Gives the draft's name and digest.
-    async fn draft(&self, file: &OwedFile, drafter: NodeId) -> io::Result<(String, u64)> {
+    pub(super) async fn draft(
+        &self,
+        file: &OwedFile,
+        drafter: NodeId,
+    ) -> io::Result<(String, u64)> {
         let (node, save_to, name) =
             (&self.saver.node, &self.saver.save_to, self.target.fence.new_name());
         let filled = if drafter == node.spec().id {

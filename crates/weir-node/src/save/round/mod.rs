@@ -5,6 +5,7 @@ mod errands;
 mod folders;
 mod mirror;
 mod outdated;
+mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
@@ -15,8 +16,8 @@ use std::sync::Arc;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 use weir_core::{
-    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, NodeId, Outcome, OwedFile, Query, Request,
-    SavingOp, SavingQuery, ShardId, ShardOp, Site, digest,
+    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, NodeId, Outcome, OwedFile, OwedStore, Query,
+    Request, SavingOp, SavingQuery, ShardId, ShardOp, Site, digest,
 };
 
 use super::carry::{Departures, awaiting_copies};
@@ -35,6 +36,8 @@ pub(super) struct Saver {
     /// How often each file has failed, so that those which go on failing keep no other from its turn.
     /// The saver copies these itself. One that only a holder has failed with has 0.
     failed: HashMap<Key, u32>,
+    /// Likewise for stores, by their paths.
+    failed_stores: HashMap<Name, u32>,
     /// When each holder last failed to make a draft.
     shunned: HashMap<NodeId, Instant>,
     /// When each listed new folder was last known to exist.
@@ -57,6 +60,7 @@ struct Round<'a> {
     /// What the shards are to be told once it is safe on the disk.
     ops: Vec<(ShardId, SavingOp)>,
     settled: BTreeMap<ShardId, Settled>,
+    stores: Vec<OwedStore>,
     problem: Option<String>,
 }
 
@@ -72,11 +76,12 @@ type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
 
 impl Saver {
     pub fn new(node: Node, save_to: &str) -> Self {
-        let (failed, shunned, seen_at) = Default::default();
+        let (failed, failed_stores, shunned, seen_at) = Default::default();
         Self {
             node,
             save_to: save_to.to_owned(),
             failed,
+            failed_stores,
             shunned,
             seen_at,
             has_looked: false,
@@ -93,18 +98,18 @@ impl Saver {
         self.had_moves = answers.iter().any(|(_, debts)| debts.has_moves);
         let savers = answers.iter().find(|(shard, _)| *shard == ERRANDS_SHARD);
         let known = savers.and_then(|(_, debts)| debts.site.clone());
-        let debts = merge(answers, &HashSet::new());
+        let (stores, debts) = (stores_in(&answers), merge(answers, &HashSet::new()));
         let is_idle =
             |debt: &&Debt| debt.is_lost() || debt.errand().is_some_and(|it| it.1.is_dormant());
-        let Some(first) = debts.iter().find(|debt| !is_idle(debt)) else {
+        let first = debts.iter().find(|debt| !is_idle(debt)).map(Debt::path);
+        let Some(path) = first.or(stores.first().map(|it| &it.path)).cloned() else {
             // So that a disk which goes before the first copy is missed.
             if !std::mem::replace(&mut self.has_looked, true) && known.is_none() {
                 drop(self.locate(first_site).await);
             }
             return Report::default();
         };
-        let path = first.path().clone();
-        match self.work(known, &debts).await {
+        match self.work(known, &debts, &stores).await {
             Ok(report) => report,
             Err(cause) => {
                 Report { has_advanced: false, problem: Some(self.problem(&path, &cause)) }
@@ -112,7 +117,12 @@ impl Saver {
         }
     }
 
-    async fn work(&mut self, known: Option<Site>, before: &[Debt]) -> io::Result<Report> {
+    async fn work(
+        &mut self,
+        known: Option<Site>,
+        before: &[Debt],
+        stores_before: &[OwedStore],
+    ) -> io::Result<Report> {
         if let Some(why) = weir_rules::unserved(&self.save_to) {
             return Err(io::Error::other(why));
         }
@@ -125,11 +135,18 @@ impl Saver {
             Ok(Arc::new(Target { fence, save_to, rules, changed: Default::default() }))
         };
         let target = self.node.on_target(&self.save_to, raise).await?;
-        let (departures, ops, settled) = Default::default();
-        let mut round =
-            Round { saver: self, target: target.clone(), departures, ops, settled, problem: None };
-        let ran = round.run(before).await;
-        let Round { mut ops, settled, problem, .. } = round;
+        let (departures, ops, settled, stores) = Default::default();
+        let mut round = Round {
+            saver: self,
+            target: target.clone(),
+            departures,
+            ops,
+            settled,
+            stores,
+            problem: None,
+        };
+        let ran = round.run(before, stores_before).await;
+        let Round { mut ops, settled, stores, problem, .. } = round;
         let lower = move || target.sync().and(target.fence.lower());
         ran.and(self.node.on_target(&self.save_to, lower).await)?;
 
@@ -137,8 +154,9 @@ impl Saver {
             let save_to = self.save_to.clone();
             ops.push((shard, SavingOp::Report { save_to, saved, done, missed, fingerprints }));
         }
-        let has_advanced = !ops.is_empty();
+        let has_advanced = !ops.is_empty() || !stores.is_empty();
         // What is refused is listed again.
+        join_all(stores.into_iter().map(|store| self.tell_saved(store))).await;
         join_all(ops.into_iter().map(|(shard, op)| self.tell(shard, op))).await;
         Ok(Report { has_advanced, problem })
     }
@@ -205,11 +223,16 @@ impl Saver {
     }
 }
 
+fn stores_in(answers: &[(ShardId, Debts)]) -> Vec<OwedStore> {
+    answers.iter().flat_map(|(_, debts)| debts.stores.clone()).collect()
+}
+
 impl Round<'_> {
-    async fn run(&mut self, before: &[Debt]) -> io::Result<()> {
+    async fn run(&mut self, before: &[Debt], stores_before: &[OwedStore]) -> io::Result<()> {
         let gone = self.folders_gone(before).await;
         let answers = self.saver.ask().await?;
         self.departures = Departures::of(&answers);
+        let stores = stores_in(&answers);
         let may_be_more = self.saver.had_moves
             || answers.iter().any(|(_, debts)| debts.has_moves || debts.horizon.is_some());
         let arrivals = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.arrivals.clone()));
@@ -231,7 +254,9 @@ impl Round<'_> {
         let due = self.divert_outdated(due).await?;
         self.list_folders(&debts, &due).await;
         self.run_errands(&due).await;
-        self.copy_files(&due).await
+        self.copy_files(&due).await?;
+        Box::pin(self.copy_stores(stores_before, stores)).await;
+        Ok(())
     }
 
     /// Makes changes one after the other, and gives the debts of those that succeeded.

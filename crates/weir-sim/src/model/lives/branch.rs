@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use weir_core::{
     Attempt, Ending, GenId, Harvest, Milestone, QueueOp, Refusal, Request, RootOp, TaskId,
 };
+use weir_fs::stores::Stores;
 
 use super::{Job, OUTPUTS, files};
 use crate::world::Server;
@@ -22,14 +23,15 @@ pub async fn run(
     let fs = server.fs();
     let Ok(branch) = fs.start_branch(head.0).await else { return };
     let live = async {
-        let mut growing = Vec::new();
-        let command = files::write(&server, &job, (nth, OUTPUTS[1]), head.1, &mut growing);
+        let (mut growing, stores) = (Vec::new(), Stores::default());
+        let command =
+            files::write(&server, &job, (nth, OUTPUTS[1]), (head.1, &stores), &mut growing);
         let written = weir_fs::in_name_of(Some(branch), command).await;
         let is_well = written.is_ok() && fs.fence_of(branch).now_or_never().is_none();
         has_exited.set(is_well);
         drop(has_exited);
         let sealed = match is_well {
-            true => seal(&server, &job, (head.0, branch), &growing).await,
+            true => seal(&server, &job, (head.0, branch), (head.1, &stores), &growing).await,
             false => Err(Refusal::Fenced),
         };
         let op = match sealed {
@@ -37,6 +39,7 @@ pub async fn run(
             Err(Refusal::Retired) => return,
             Err(_) => {
                 files::fail(&server, &mut growing).await;
+                stores.end(&fs, head.1, Some("has failed")).await;
                 RootOp::EndTask { task: branch, succeeded: false, ending: Ending::default() }
             }
             Ok(()) => match files::commit(&server, &mut growing, 0).await.err() {
@@ -48,6 +51,7 @@ pub async fn run(
             },
         };
         drop(fs.call(Request::Root(op)).await);
+        stores.end(&fs, head.1, None).await;
     };
     tokio::select! {
         biased;
@@ -61,10 +65,12 @@ async fn seal(
     server: &Server,
     job: &Job,
     (head, branch): (TaskId, TaskId),
+    (attempt, stores): (Attempt, &Stores),
     growing: &[GenId],
 ) -> Result<(), Refusal> {
     let fs = server.fs();
     fs.await_ranks(head, branch, Milestone::Closed).await?;
+    files::seal_stores(&fs, stores, attempt, true).await?;
     let harvest = Harvest { sealed: files::seal(server, growing).await?, ..Harvest::default() };
     fs.seal_branch(head, branch, harvest).await?;
     server.sim.sleep_up_to(job.round.pace).await;

@@ -1,10 +1,12 @@
 //! What a run or a rank does to its outputs.
 
 use weir_core::{
-    Attempt, Author, GenId, Meta, Over, QueueOp, Refusal, Request, RootOp, Sealed, Shape, ShardOp,
-    State, TaskId,
+    Attempt, Author, DirId, GenId, Kind, Meta, Over, QueueOp, Refusal, Request, RootOp, Sealed,
+    Shape, ShardOp, State, TaskId,
 };
 use weir_fs::Host as _;
+use weir_fs::awaiting::{Walk, walk};
+use weir_fs::stores::{Sealing, Stores};
 
 use super::Job;
 use crate::host::Fs;
@@ -16,10 +18,11 @@ pub async fn write(
     server: &Server,
     job: &Job,
     (nth, part): (usize, &str),
-    attempt: Attempt,
+    (attempt, stores): (Attempt, &Stores),
     growing: &mut Vec<GenId>,
 ) -> Result<(), Refusal> {
-    let (fs, dir, name) = (server.fs(), job.out, Job::output(nth, part));
+    let (fs, name) = (server.fs(), Job::output(nth, part));
+    let dir = folder(&fs, job, nth, attempt, stores).await?;
     let unlink = ShardOp::Unlink { dir, name: name.clone() };
     match fs.call(Request::Shard(dir.shard(), unlink)).await {
         Ok(_) | Err(Refusal::NotFound) => {}
@@ -32,6 +35,36 @@ pub async fn write(
     server.write_at(id, 0..100).await.ok();
     server.sim.sleep_up_to(job.round.pace).await;
     Ok(())
+}
+
+/// Where the outputs of the `nth` input go. It makes their store, or begins the next version of that.
+async fn folder(
+    fs: &Fs,
+    job: &Job,
+    nth: usize,
+    by: Attempt,
+    stores: &Stores,
+) -> Result<DirId, Refusal> {
+    let Some(path) = job.store(nth) else { return Ok(job.out) };
+    let entry = match walk(fs, &path, true).await.map_err(|_| Refusal::NotDir)? {
+        Walk::Found(_, entry) => entry,
+        Walk::Missing(place) => {
+            stores.mkdir(fs, Some(by), &place, Meta::default()).await.ok_or(Refusal::NotFound)??
+        }
+    };
+    let Kind::Dir(top) = entry.kind else { return Err(Refusal::NotDir) };
+    let begun = stores.will_change(fs, Some(by), top, false).await;
+    begun.map(|()| top).map_err(|why| Refusal::Invalid(why.to_string()))
+}
+
+pub async fn seal_stores(
+    fs: &Fs,
+    stores: &Stores,
+    by: Attempt,
+    is_attempt: bool,
+) -> Result<(), Refusal> {
+    let sealing = Sealing { is_attempt, mark: None, made_from: &|_| Vec::new() };
+    stores.seal(fs, by, sealing).await.map_err(Refusal::Invalid)
 }
 
 pub async fn seal(server: &Server, growing: &[GenId]) -> Result<Vec<Sealed>, Refusal> {

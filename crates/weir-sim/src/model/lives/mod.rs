@@ -23,7 +23,9 @@ use crate::night::{Night, Report};
 use crate::world::{Server, Setup, Sim};
 use crate::{Violation, ms};
 
-const ROUNDS: u32 = 4;
+const ROUNDS: u32 = 6;
+/// From this round on, each input's outputs are in a store of their own.
+const FIRST_WITH_STORES: u32 = 4;
 const INPUTS: usize = 3;
 const OUTPUTS: [&str; 2] = ["a", "b"];
 
@@ -33,7 +35,12 @@ pub fn plan(seed: u64) -> Setup {
         format!(
             "[steps.s{n}]\nattempts = 100
             [[files]]\npath = 'in{n}/*'\nreaders = ['s{n}']\nkeep = 'until-read'
-            [[files]]\npath = 'out{n}/*'\nwriter = 's{n}'\n"
+            {}\npath = 'out{n}/*'\nwriter = 's{n}'\n",
+            if n < FIRST_WITH_STORES {
+                "[[files]]"
+            } else {
+                "[[directories]]\nstore = true\ncommit = 'maker'"
+            }
         )
     });
     Setup { rules: rules.collect::<String>().into(), ..super::plan(seed) }
@@ -164,6 +171,11 @@ impl Job {
         Name::from(&*format!("{nth}{part}"))
     }
 
+    fn store(&self, nth: usize) -> Option<Name> {
+        let n = self.round.number;
+        (n >= FIRST_WITH_STORES).then(|| Name::from(&*format!("out{n}/{nth}")))
+    }
+
     /// Checks the promise, and counts the freed inputs.
     async fn judge(&self, server: &Server) -> usize {
         let (fs, mut freed) = (server.fs(), 0);
@@ -179,9 +191,14 @@ impl Job {
             }
             let mut signatures = Vec::new();
             for part in OUTPUTS {
-                let out = Name::from(&*format!("out{}", self.round.number));
+                let out =
+                    self.store(nth).unwrap_or(Name::from(&*format!("out{}", self.round.number)));
                 let entry = entry_at(&fs, &out.join(&Self::output(nth, part))).await;
                 signatures.push(entry.and_then(|it| it.file()?.current.signature));
+            }
+            if let Some(store) = self.store(nth) {
+                let whole = entry_at(&fs, &store).await.and_then(|it| it.store?.signature);
+                signatures[0].take_if(|own| Some(*own) != whole);
             }
             if signatures[0].is_none() || signatures[0] != signatures[1] {
                 let detail = format!("{input} is freed, and its outputs are of {signatures:?}");

@@ -9,6 +9,7 @@ use weir_core::{
     Attempt, AttemptEnd, Claim, Ending, GenId, Launch, Level, Milestone, Name, QueueOp, Refusal,
     Request, RootOp, Sealed, Started, TaskId,
 };
+use weir_fs::stores::Stores;
 use weir_tasks::{Breed, Duty, Evidence, Life, Upshot};
 
 use super::{Job, OUTPUTS, branch, files, is_freed};
@@ -30,6 +31,7 @@ struct Run<'a> {
     has_ranks: bool,
     growing: Vec<GenId>,
     sealed: Vec<Sealed>,
+    stores: Stores,
 }
 
 pub async fn run(server: &Server, job: &Rc<Job>, nth: usize, claim: Option<Claim>) {
@@ -54,6 +56,7 @@ pub async fn run(server: &Server, job: &Rc<Job>, nth: usize, claim: Option<Claim
         has_ranks: false,
         growing,
         sealed,
+        stores: Stores::default(),
     };
     let live = async {
         while let Some(duty) = run.life.duty() {
@@ -95,6 +98,12 @@ impl Run<'_> {
                 return Err(Refusal::Fenced);
             }
             Duty::Check if is_well && self.has_ranks => _ = fs.close_ranks(task).await?,
+            Duty::SealStores => {
+                files::seal_stores(&fs, &self.stores, self.started.attempt, job.is_worked()).await?
+            }
+            Duty::Undo | Duty::Tidy => {
+                self.stores.end(&fs, self.started.attempt, (!is_well).then_some("has failed")).await
+            }
             Duty::EndFiles if !is_well => self.fail_files().await,
             Duty::EndFiles => {
                 let ended = self.end_files().await;
@@ -158,8 +167,14 @@ impl Run<'_> {
     async fn command(&mut self, attempt: Attempt) -> Result<(), Refusal> {
         self.has_ranks = self.roll(2) == 0;
         for part in &OUTPUTS[..if self.has_ranks { 1 } else { 2 }] {
-            files::write(self.server, self.job, (self.nth, part), attempt, &mut self.growing)
-                .await?;
+            files::write(
+                self.server,
+                self.job,
+                (self.nth, part),
+                (attempt, &self.stores),
+                &mut self.growing,
+            )
+            .await?;
         }
         self.has_read = true;
         let is_well = (!self.has_ranks || self.launch(attempt).await) && self.roll(4) != 0;

@@ -35,7 +35,7 @@ async fn create(
     terms: &Terms,
 ) -> Result<GenId, Refusal> {
     let (fs, meta, author) = (&task.fs, Meta::default(), Some(Author::Task(task.attempt)));
-    task.earlier.restore(fs, &task.step).await?;
+    task.earlier.restore(fs, &task.step, &task.stores).await?;
     fs.mkdir(DirId::ROOT, scan.name.into(), meta, Some(task.attempt)).await.ok();
     let found = fs.resolve(scan.name.as_bytes(), true).await;
     let Ok(Kind::Dir(dir)) = found.map(|(_, entry)| entry.kind) else {

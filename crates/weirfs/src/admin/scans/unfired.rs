@@ -140,7 +140,7 @@ impl<'o> Unfired<'o> {
     pub fn wanted(&self) -> Option<u64> {
         self.info.expected_files.or(match self.rule.commit {
             DirCommit::Files { count, .. } => Some(count),
-            DirCommit::Exit | DirCommit::After(_) => None,
+            DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::{DirInfo, Failure, Name, State};
+use weir_core::{DirInfo, Failure, Head, Name, State};
 use weir_rules::{DirCommit, DirRule};
 
 use super::{Case, FEW};
@@ -29,6 +29,14 @@ impl Case<'_> {
 
     pub(super) fn directory(&mut self, info: &DirInfo, entries: &[Listed]) {
         let (shown, tally) = (paths::show(&self.path), info.tally);
+        if let Some(head) = info.head() {
+            return self.store(head);
+        } else if let Some(top) = self.overview.rules.pipeline.store_top(&self.path).map(Name::from)
+            && info.store().is_some()
+        {
+            self.say(format!("{shown} is a folder in the store {}", paths::show(&top)));
+            return self.leads.push(top);
+        }
         let Some(rule) = self.overview.rules.pipeline.dir_rule(&self.path) else {
             let names = text::count(entries.len(), "name");
             self.say(format!("{shown} is a directory with no rule; it has {names}"));
@@ -42,7 +50,7 @@ impl Case<'_> {
         };
         let wanted = match &rule.commit {
             DirCommit::Files { count, .. } => Some(info.expected_files.unwrap_or(*count)),
-            DirCommit::Exit | DirCommit::After(_) => None,
+            DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
         };
         let others = format!("{} growing and {} failed", tally.growing, tally.failed);
         self.say(match wanted {
@@ -95,12 +103,46 @@ impl Case<'_> {
         }
     }
 
+    fn store(&mut self, head: &Head) {
+        let shown = paths::show(&self.path);
+        let rule = self.overview.rules.pipeline.dir_rule(&self.path);
+        self.say(match &head.state {
+            State::Committed(sum) => {
+                format!("{shown} is a committed store of {}", text::size(sum.bytes))
+            }
+            State::Freed(_) => format!("{shown} is a store that its `keep` rule has freed"),
+            State::Failed(failure) => format!(
+                "{shown} is a store that failed at {}: {}",
+                text::moment(failure.at_ns),
+                text::safe(&failure.cause)
+            ),
+            State::Growing if head.is_unclaimed() => {
+                format!("{shown} is a store in which no task of its writer step has written yet")
+            }
+            State::Growing => format!("{shown} is a store that is still being written"),
+        });
+        rule.inspect(|rule| self.say(format!("rule {rule}")));
+        let word = self.word();
+        match &head.state {
+            State::Failed(_) if head.version > 0 => {
+                self.remedy(format!("to put its last version back: weir salvage --restore {word}"))
+            }
+            State::Failed(_) => {
+                self.remedy(format!("to take what survives of it: weir accept {word}"))
+            }
+            State::Growing if head.version == 0 => {
+                self.writer_step(rule.and_then(|rule| rule.writer.as_deref()))
+            }
+            _ => {}
+        }
+    }
+
     /// Names the members that hold the directory back. Failed ones are grouped by cause.
     fn members(&mut self, rule: &DirRule, entries: &[Listed]) {
         let mut growing = Vec::new();
         let mut failed: BTreeMap<&str, (&Failure, Vec<&Name>)> = BTreeMap::new();
         for listed in entries.iter().filter(|listed| rule.counts(&listed.name)) {
-            match listed.entry.file().map(|file| &file.current.state) {
+            match listed.entry.member().map(|member| &member.state) {
                 Some(State::Growing) => growing.push(self.path.join(&listed.name)),
                 Some(State::Failed(failure)) => failed
                     .entry(&failure.cause)

@@ -17,7 +17,7 @@ use crate::server::Server;
 impl Server {
     /// Whether what was at `path` has been saved and deleted. A copy counts only if its folder in the mount
     /// has lost a name, if it is tonight's, and once no writer may bring another.
-    pub(super) async fn is_saved_and_deleted(
+    pub(in crate::server) async fn is_saved_and_deleted(
         &self,
         path: &Name,
         caller: Option<Attempt>,
@@ -149,7 +149,8 @@ fn has_open_queue(step: &StepReport) -> bool {
 /// The rules that save `path`, or may save something below it.
 fn rules_saving<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<&'a FileRule> {
     let below = pipeline.files.iter().filter(|rule| rule.path.can_match_below(path));
-    let rules = pipeline.saving_rule(path).into_iter().chain(below);
+    let own = pipeline.saving_rule(path).or(pipeline.file_rule(path).filter(|it| it.is_store));
+    let rules = own.into_iter().chain(below);
     rules.filter(|rule| rule.save_to.is_some()).collect()
 }
 

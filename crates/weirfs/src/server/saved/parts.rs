@@ -19,10 +19,8 @@ impl Server {
         let pipeline = self.node.pipeline();
         let (mut is_growing, mut failed, mut own) = (false, None, None);
         let mut visit = |Walked { path, entry, .. }| {
-            let part = entry
-                .file()
-                .map(|file| &file.current)
-                .filter(|_| pipeline.save_to(&path).is_some());
+            let is_saved = pipeline.save_to(&path).or(pipeline.store_saved_to(&path)).is_some();
+            let part = entry.member().filter(|_| is_saved);
             let Some(part) = part.filter(|part| !part.is_left_out || path == *top) else { return };
             match &part.state {
                 State::Growing => {

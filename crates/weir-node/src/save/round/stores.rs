@@ -1,0 +1,195 @@
+//! A round's copies of stores. Each is put together in the work folder, and takes the old copy's place by a rename.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use rustix::fs;
+use weir_core::{
+    Kind, Name, Outcome, OwedFile, OwedStore, SavingQuery, ShardId, StoreOp, StorePage,
+};
+
+use super::Round;
+use super::copies::LEAST_COMMISSIONED_BYTES;
+use crate::save::drafts::DRAFTS_AT_ONCE;
+use crate::save::fence::{TREE, enter};
+use crate::save::target::{Target, descend, place_aside};
+use crate::wall_ns;
+
+/// How many stores a round copies, and how many of those at once.
+const MOST_STORES: usize = 64;
+const STORES_AT_ONCE: usize = 8;
+
+/// What is to have a name in a copy.
+enum Part {
+    Folder,
+    Link(Name),
+    /// With its draft's name in the work folder.
+    File(String),
+}
+
+impl Round<'_> {
+    /// `before` were owed before the shards were asked for those that are owed `now`. So any store that had their paths
+    /// earlier is among these, and is not saved over them later.
+    pub(super) async fn copy_stores(&mut self, before: &[OwedStore], now: Vec<OwedStore>) {
+        let mut by_path = BTreeMap::<Name, Vec<OwedStore>>::new();
+        now.into_iter().for_each(|it| by_path.entry(it.path.clone()).or_default().push(it));
+        by_path.values_mut().for_each(|all| all.sort_by_key(|it| (it.is_in_place, it.version)));
+        let due =
+            by_path.into_values().filter(|all| all.last().is_some_and(|it| before.contains(it)));
+        let mut due = Vec::from_iter(due);
+        // Those that go on failing keep no other from its turn.
+        due.sort_by_key(|all| self.saver.failed_stores.get(&all[0].path).copied());
+        let copies = due.into_iter().take(MOST_STORES).map(|all| self.copy_latest(all));
+        let copies = Vec::from_iter(copies);
+        let copies: Vec<_> = stream::iter(copies).buffer_unordered(STORES_AT_ONCE).collect().await;
+        for (store, copied) in copies {
+            match copied {
+                Ok(is_saved) => {
+                    self.saver.failed_stores.remove(&store.path);
+                    self.stores.extend(is_saved.then_some(store));
+                }
+                Err(cause) => {
+                    self.problem.get_or_insert_with(|| self.saver.problem(&store.path, &cause));
+                    *self.saver.failed_stores.entry(store.path).or_default() += 1;
+                }
+            }
+        }
+    }
+
+    /// Copies the last of `all` that were at one path. False if that has been overtaken meanwhile.
+    async fn copy_latest(&self, mut all: Vec<OwedStore>) -> (OwedStore, io::Result<bool>) {
+        let store = all.pop().expect("each path has a store");
+        let copied = async {
+            for earlier in all {
+                self.saver.tell_saved(earlier).await?;
+            }
+            let Some(pages) = self.pages_of(&store).await? else { return Ok(false) };
+            let parts = self.draft_parts(&store, pages).await;
+            let is_owed = !self.next_pages(&store, 0, None).await?.is_empty();
+            let Some(parts) = is_owed.then_some(parts).transpose()? else { return Ok(false) };
+            let (target, store) = (self.target.clone(), store.clone());
+            let install = move || target.install_store(&store, parts).map(|()| true);
+            self.saver.node.on_target(&self.saver.save_to, install).await
+        };
+        let copied = copied.await;
+        (store, copied)
+    }
+
+    async fn next_pages(
+        &self,
+        &OwedStore { top, version, .. }: &OwedStore,
+        first: usize,
+        after: Option<Name>,
+    ) -> io::Result<Vec<StorePage>> {
+        let shard: ShardId = top.shard();
+        match self.saver.query(shard, SavingQuery::Store { top, version, first, after }).await? {
+            Outcome::Pages(pages) => Ok(pages),
+            _ => Err(io::Error::other("the catalog gave no names")),
+        }
+    }
+
+    /// `None` if it is no longer owed.
+    async fn pages_of(&self, store: &OwedStore) -> io::Result<Option<Vec<StorePage>>> {
+        let (mut all, mut first, mut after) = (Vec::new(), 0, None);
+        loop {
+            let pages = self.next_pages(store, first, after.clone()).await?;
+            let Some(last) = pages.last() else { return Ok(None) };
+            let has_more =
+                pages.iter().map(|it| it.entries.len()).sum::<usize>() == StorePage::MOST_NAMES;
+            first += pages.len() - 1;
+            after = last.entries.last().map(|(name, _)| name.clone());
+            all.extend(pages);
+            if !has_more {
+                return Ok(Some(all));
+            }
+        }
+    }
+
+    /// Gives the names of the copy by their paths from its top, parents first.
+    async fn draft_parts(
+        &self,
+        store: &OwedStore,
+        pages: Vec<StorePage>,
+    ) -> io::Result<Vec<(Name, Part)>> {
+        let names = pages.into_iter().flat_map(|StorePage { dir, folder, entries }| {
+            entries.into_iter().map(move |(name, entry)| (dir, folder.join(&name), entry))
+        });
+        let drafts = names.map(|(dir, below, entry)| async move {
+            let generation = match entry.kind {
+                Kind::Dir(_) => return Ok(Some((below, Part::Folder))),
+                Kind::Symlink(link) => return Ok(Some((below, Part::Link(link.target)))),
+                Kind::Pipe => return Ok(None),
+                Kind::File(file) => file.current,
+            };
+            let is_large =
+                generation.state.sum().is_some_and(|it| it.bytes >= LEAST_COMMISSIONED_BYTES);
+            let holder = generation.holders.first().filter(|_| is_large).map(|it| it.node());
+            let (path, (number, left_at, is_overtaken)) =
+                (store.path.join(&below), Default::default());
+            let (inode, version, meta) = (entry.inode, entry.version, entry.meta);
+            let file = OwedFile {
+                path,
+                number,
+                left_at,
+                is_overtaken,
+                dir,
+                inode,
+                version,
+                meta,
+                generation,
+            };
+            let own = self.saver.node.spec().id;
+            let (draft, _) = match self.draft(&file, holder.unwrap_or(own)).await {
+                Err(_) if holder.is_some_and(|it| it != own) => self.draft(&file, own).await?,
+                drafted => drafted?,
+            };
+            Ok::<_, io::Error>(Some((below, Part::File(draft))))
+        });
+        let drafts = stream::iter(Vec::from_iter(drafts)).buffered(DRAFTS_AT_ONCE);
+        Ok(drafts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+}
+
+impl super::Saver {
+    pub(super) async fn tell_saved(&self, store: OwedStore) -> io::Result<()> {
+        let (OwedStore { top, version, path, .. }, save_to) = (store, self.save_to.clone());
+        let saved = self.node.tell_store(top, StoreOp::Saved { top, version, path, save_to });
+        saved.await.map(drop).map_err(io::Error::other)
+    }
+}
+
+impl Target {
+    fn install_store(&self, store: &OwedStore, parts: Vec<(Name, Part)>) -> io::Result<()> {
+        let (path, draft) = (&store.path, format!("{}{TREE}", self.fence.new_name()));
+        let top = enter(&self.fence.work, draft.as_bytes())?;
+        let open = |folder: &[u8]| {
+            descend(top.try_clone()?, folder)?
+                .ok_or_else(|| io::Error::from(io::ErrorKind::NotFound))
+        };
+        for (below, part) in &parts {
+            let (dir, name) = (open(below.split().0)?, below.split().1);
+            match part {
+                Part::Folder => drop(enter(dir, name)?),
+                Part::Link(target) => fs::symlinkat(&target[..], dir, name)?,
+                Part::File(draft) => fs::renameat(&self.fence.work, draft, dir, name)?,
+            }
+        }
+        let folders = parts.iter().filter(|(_, part)| matches!(part, Part::Folder));
+        for folder in folders.map(|(below, _)| &below[..]).chain([&[][..]]) {
+            fs::fsync(open(folder)?)?;
+        }
+        self.set_aside(path, &place_aside(path, wall_ns()))?;
+        match &store.mark {
+            Some(mark) => self.note_incomplete(
+                path,
+                weir_core::Sum { bytes: 0, crc: 0 }.into(),
+                mark,
+                0o644,
+                false,
+            )?,
+            None => self.end_incomplete_note(path)?,
+        }
+        self.install(&draft, path, false)
+    }
+}

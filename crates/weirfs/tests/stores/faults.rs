@@ -1,0 +1,56 @@
+//! The writer, a holder and a flagger are lost in the middle of a store.
+
+use weir_testkit::operator::waiting_reader;
+use weir_testkit::tasks::{EIO, PAUSE, paused};
+use weir_testkit::wait_until;
+
+use super::*;
+
+fn four_nodes(more: &str) -> Cluster {
+    Cluster::builder(WEIR, &format!("{SETS}{more}")).nodes(4).start()
+}
+
+#[test]
+fn a_lost_writer_fails_its_store_though_it_has_no_file_open() {
+    let cluster = four_nodes("");
+    let _maker = paused(cluster.task(3, "w", &format!("mkdir -p raw/a.ms/ANTENNA; {PAUSE}")));
+    let reader = waiting_reader(&cluster, "raw/a.ms", "ls raw/a.ms");
+    cluster.kill(3);
+    reader.fails_with(EIO);
+}
+
+#[test]
+fn the_last_version_outlasts_its_holders_one_after_the_other_and_a_restart() {
+    let cluster = Cluster::builder(WEIR, SETS).nodes(5).start();
+    make(&cluster, 3, "one");
+    let _flagger = paused(cluster.task(4, "flag", &format!("rm -r raw/a.ms/*; {PAUSE}")));
+    for node in [3, 4] {
+        cluster.wipe(node);
+        cluster.restart();
+        cluster.wait_status("two copies", |it| {
+            it.files.under_replicated == 0 && it.nodes.iter().all(|it| it.state == "up")
+        });
+    }
+    cluster.wait_state(2, "raw/a.ms", "failed");
+    cluster.down();
+    cluster.restart();
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    cluster.weir(&["wait", "raw/a.ms"]).succeeds();
+    assert_eq!(show(&cluster, 1).succeeds(), whole("one"));
+}
+
+#[test]
+fn a_lost_flaggers_match_is_flagged_once_elsewhere_and_its_reader_waits_for_that() {
+    let cluster = four_nodes("[steps.flag]\nretry = 'clean'");
+    make(&cluster, 0, "one");
+    cluster.weir(&["finish", "w"]).succeeds();
+    let flag = "echo flagged >> $set/table.f0; mkdir $set/QUALITY; rm $set/link";
+    let _lost =
+        worker(&cluster, 3, "flag", "raw/*.ms", &format!("{flag}; touch $SCRATCH/half; sleep 600"));
+    wait_until("half the flagging", || cluster.scratch().join("half").exists());
+    let reader = waiting_reader(&cluster, "raw/a.ms", "cat raw/a.ms/table.f0");
+    let other = worker(&cluster, 2, "flag", "raw/*.ms", flag);
+    cluster.kill(3);
+    other.succeeds();
+    assert_eq!(reader.succeeds(), "one\nflagged\n");
+}

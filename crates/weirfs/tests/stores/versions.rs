@@ -1,0 +1,109 @@
+//! A task that changes a committed store makes its next version, and the last is kept until that commits.
+
+use weir_testkit::operator::{assert_says, waiting_reader};
+use weir_testkit::tasks::{EIO, PAUSE, named, paused, resumed};
+
+use super::*;
+
+/// Changes names of every kind.
+const FLAG: &str = "echo flagged >> $set/table.f0; rm $set/link; rmdir $set/EMPTY; mv $set/ANTENNA $set/OLD; \
+    mkdir $set/QUALITY; echo rfi > $set/QUALITY/table.dat; rm $set/OLD/table.dat";
+const FLAGGED: &str =
+    "./OLD\n./QUALITY\n./QUALITY/table.dat rfi\n./table.dat one\n./table.f0 one flagged\n";
+
+#[test]
+fn a_reader_adds_files_and_folders_and_the_others_wait_for_all_of_that() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    let flagger = paused(cluster.task(1, "flag", &line("", &format!("{FLAG}; {PAUSE}"))));
+    let reader = waiting_reader(&cluster, "raw/a.ms", &line("", SHOW));
+    resumed(flagger).succeeds();
+    assert_eq!(reader.succeeds(), FLAGGED);
+    assert_eq!(cluster.status().files.committed, 3);
+}
+
+#[test]
+fn a_task_sees_one_version_or_fails() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    let reader = |then: &str| {
+        paused(cluster.task(2, "r", &line("", &format!("cat $set/table.dat; {PAUSE}; {then}"))))
+    };
+    let (stale, careless) = (reader("cat $set/table.f0"), reader("test -e $set/link || true"));
+    let rival = reader("echo x > $set/mine");
+    cluster.task(1, "flag", &line("", FLAG)).succeeds();
+    cluster.task(2, "r", "ls raw/a.ms").succeeds();
+    resumed(stale).fails_with("Stale file handle");
+    resumed(careless).fails_with("has changed");
+    resumed(rival).fails_with("Stale file handle");
+
+    let replaced = reader("cat $set/table.f0");
+    cluster.task(2, "w", &line("two", &format!("rm -r $set; {BEGIN}; {FINISH}"))).succeeds();
+    resumed(replaced).fails_with("Stale file handle");
+}
+
+#[test]
+fn the_last_version_comes_back_whole_after_a_failure() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    let failures = [
+        ("flag", format!("{FLAG}; exit 1")),
+        ("w", format!("rm -r $set; {BEGIN}; exit 1")),
+        ("w", "rm -r $set; exit 1".into()),
+    ];
+    for (step, failure) in failures {
+        cluster.task(1, step, &line("two", &failure)).fails();
+        show(&cluster, 2).fails_with(EIO);
+        assert_says(&cluster.weir(&["why", "raw/a.ms"]).succeeds(), &["weir salvage --restore"]);
+        cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+        assert_eq!(show(&cluster, 2).succeeds(), whole("one"), "{failure}");
+        let files = cluster.status().files;
+        assert_eq!((files.committed, files.failed), (3, 0));
+    }
+}
+
+#[test]
+fn a_removal_outside_a_task_fails_it() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    for by_command in [false, true] {
+        match by_command {
+            true => cluster.weir(&["rm", "-r", "raw/a.ms/ANTENNA"]).succeeds(),
+            false => cluster.shell(1, "rm raw/a.ms/table.f0").succeeds(),
+        };
+        show(&cluster, 2).fails_with(EIO);
+        assert_says(&cluster.weir(&["accept", "raw/a.ms"]).fails(), &["would destroy"]);
+        cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+        assert_eq!(show(&cluster, 2).succeeds(), whole("one"));
+    }
+    let maker =
+        paused(cluster.task(0, "w", &format!("set=raw/b.ms text=b; {BEGIN}; {FINISH}; {PAUSE}")));
+    cluster.shell(1, "rm raw/b.ms/link").succeeds();
+    resumed(maker).fails_with("removed");
+}
+
+#[test]
+fn a_clean_retry_starts_from_the_last_version_or_from_none() {
+    let cluster = start("[steps.flag]\nretry = 'clean'\n[steps.w]\nretry = 'clean'");
+    let made = format!("test ! -e $set; {BEGIN}; {FINISH}");
+    named(&cluster, 0, "w", "a", &line("half", &format!("{made}; exit 1"))).fails();
+    named(&cluster, 1, "w", "a", &line("one", &made)).succeeds();
+    named(&cluster, 1, "flag", "a", &line("", &format!("{FLAG}; exit 1"))).fails();
+    let retry = paused(named(&cluster, 2, "flag", "a", &line("", &format!("{PAUSE}; {FLAG}"))));
+    let reader = waiting_reader(&cluster, "raw/a.ms", &line("", SHOW));
+    resumed(retry).succeeds();
+    assert_eq!(reader.succeeds(), FLAGGED);
+}
+
+#[test]
+fn what_survives_of_a_first_version_can_be_accepted_and_marks_its_readers() {
+    let cluster = start("");
+    cluster.task(0, "w", &line("one", &format!("{BEGIN}; sync $set/table.dat; exit 1"))).fails();
+    assert_says(&cluster.weir(&["salvage", "--restore", "raw/a.ms"]).fails(), &["no earlier"]);
+    cluster.weir(&["accept", "raw/a.ms"]).succeeds();
+    cluster.task(1, "r", "ls raw/a.ms > names").succeeds();
+    assert_says(
+        &cluster.attribute(1, "names", "user.weir.incomplete").unwrap(),
+        &["raw/a.ms", "survived"],
+    );
+}
