@@ -12,8 +12,9 @@
 
 **Cost.** A line refuses for a here-document or a pipe of the task's own, even if its program never reads one.
 
-**Open.** A pipe that a script shares with its task, as in `cmd | ./wrapper` or with a here-document in dash or for a shell function, looks just like the list of `ls | while read`. To refuse there would refuse every line of such a loop.
-A descriptor above 2 is not recorded. Launchers, `flock` and `make` pass on such descriptors that no repeat needs, so refusing for them is no better. The repeat's read of one gives `EBADF`, so only a command that ignores this succeeds. There was no time to record and restore those that are files.
+**Second fix.** A pipe that a script shares with its task, as in `cmd | ./wrapper`, looks just like the list of `ls | while read`. A descriptor above 2 may be an input, or only a launcher's.
+A line now refuses for both, unless the operator gives [`--ignore-pipes`](retries-line-drops-its-callers-pipe.md). A descriptor counts if it only reads, and from a pipe or a file with bytes, so the lock file of `flock` and the tokens of `make` do not.
 
-**Tests.** `retries lines::a_line_has_the_file_or_device_that_its_task_had_yet_to_read`. `a_line_refuses_to_run_without_what_the_task_read_from_a_pipe` demanded the wrong answer for a here-string, and now has a loop for that case.
-`open commands::a_line_has_or_needs_every_input_of_its_task` is marked as known to fail.
+**Limit.** A repeat that writes to a descriptor which it lacks gets `EBADF`.
+
+**Tests.** `retries lines::a_line_has_the_file_or_device_that_its_task_had_yet_to_read`, `a_line_refuses_to_run_without_what_the_task_read_from_a_pipe` and `a_line_has_or_needs_every_input_of_its_task`.

@@ -15,10 +15,7 @@
 **More routes.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`. Its line now refuses if the step's inputs are freed and no rule names it as a writer, which costs such a step's lines under `srun` too.
 From dash or Python, a line appended to its failed attempt's half output on another disk (`retries-line-appends-to-its-failed-attempts-output`), and now refuses. So does one whose task read a named pipe or a process substitution (`retries-line-drops-its-callers-pipe`).
 
-**Limit.** If a rule's writer also prints a result into such pipes, its line prints that to the terminal. To refuse it would refuse nearly every line of a night under `srun`.
-No safe fix was found. Nothing that a process can see tells `srun` showing a log from a caller that keeps a result, and `srun … > FILE` is both. Whether the task printed does not help: it may have failed before its first byte, and nearly every program prints progress.
-To keep the inputs of each such retry would fill the cluster in a night with many failures. The result is not dropped, since it goes to the standard output of whoever runs the line.
+**A rule's writer** may print a result into such pipes too. Nothing that a process can see tells `srun` showing a log from a caller that keeps a result, and `srun … > FILE` is both.
+So its line refuses as well if its inputs are freed. [`--ignore-pipes`](retries-line-drops-its-callers-pipe.md) lifts that for writers and other steps alike.
 
-**Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk` and `a_line_refuses_to_run_without_its_pipes_or_any_variable`.
-
-`open commands::a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes` shows the limit, and is marked as known to fail.
+**Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk`, `a_line_refuses_to_run_without_its_pipes_or_any_variable` and `a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes`.

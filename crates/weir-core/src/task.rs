@@ -64,6 +64,15 @@ pub struct Setting {
     /// Whether they may have done so while it ran.
     #[serde(default)]
     pub shares_at_once: bool,
+    /// Whether its standard input was an empty pipe. Its node may be lost before it logs the first write to that.
+    #[serde(default)]
+    pub may_be_fed: bool,
+    /// Whether that was a pipe with bytes. If it has left them, they may be its own or its caller's.
+    #[serde(default)]
+    pub was_fed: bool,
+    /// Whether it could read a file or a pipe by a descriptor above 2.
+    #[serde(default)]
+    pub has_other_inputs: bool,
 }
 
 /// Where a task's standard input came from.
@@ -213,6 +222,8 @@ pub struct FailedTask {
 }
 
 impl FailedTask {
+    /// Ends the cause of one that was running on a node that was lost.
+    pub const LOST: &str = "was lost";
     /// Starts the cause of a provisional success that a file's failure has taken back.
     pub const TAKEN_BACK: &str = "it exited 0, and then";
     /// Ends the cause of one that its node's loss has.

@@ -344,7 +344,7 @@ impl Steps {
         let lost = self.running.keys().filter(|task| task.node.node() == node && task.node < floor);
         for task in lost.copied().collect::<Vec<_>>() {
             self.lost.insert(step_key(&self.running[&task]), task);
-            let cause = format!("its node {} was lost", member.host.name);
+            let cause = format!("its node {} {}", member.host.name, FailedTask::LOST);
             let ending = Ending { cause, at_ns: member.since_ns, ..Ending::default() };
             drop(self.end(task, false, ending, pipeline, version));
         }

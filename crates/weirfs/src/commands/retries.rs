@@ -20,6 +20,12 @@ pub struct Args {
     /// Only the tasks of these steps
     #[arg(value_name = "STEP")]
     steps: Vec<String>,
+    // Off by default, since a line that lacks a pipe which its task needed would succeed with a wrong result.
+    // It gains no speed. Give it for tasks that srun or ssh has started. See
+    // journal/bugs/retries-line-drops-its-callers-pipe.md.
+    /// The pipes and descriptors that the tasks' launcher gave them brought no input, and took only logs
+    #[arg(long)]
+    ignore_pipes: bool,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -45,7 +51,8 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     tasks.retain(|task| is_asked(&task.step) && is_awaited(task, &overview));
     let stage = |task: &FailedTask| weir_node::rank(&overview.rules.pipeline, &task.step);
     tasks.sort_by_cached_key(|task| (stage(task), task.number));
-    judge_outputs(&client, &overview, &mut tasks).await?;
+    tasks.iter_mut().for_each(|task| judge_inputs(task, args.ignore_pipes));
+    judge_outputs(&client, &overview, &mut tasks, args.ignore_pipes).await?;
     let line = |task| command_line(task, &client.cluster, &overview);
     if args.json {
         let runnable = |task| line(task).filter(|_| is_repeatable(&task.step, &overview));
@@ -86,6 +93,16 @@ fn count_unlisted(overview: &Overview, listed: &[FailedTask]) -> BTreeMap<String
     counts.filter(|(_, count)| *count > 0).collect()
 }
 
+/// A line refuses for an input that its task may have needed, unless the operator says that it did not.
+fn judge_inputs(task: &mut FailedTask, ignores_pipes: bool) {
+    let setting = &mut task.launch.setting;
+    if ignores_pipes {
+        setting.has_other_inputs = false;
+    } else if setting.was_fed || setting.may_be_fed && task.cause.ends_with(FailedTask::LOST) {
+        setting.input = Stdin::Spent;
+    }
+}
+
 /// Settles which lines refuse for their standard output. A task may replace a file that it seemed to share,
 /// if that has nothing to lose and no earlier line prints there: to `weir run`, a plain `>` in dash looks
 /// just like a loop's. A shell cannot append to a failed file, unless an earlier line has replaced it.
@@ -95,6 +112,7 @@ async fn judge_outputs(
     client: &Client,
     overview: &Overview,
     tasks: &mut [FailedTask],
+    ignores_pipes: bool,
 ) -> Result<()> {
     let mut taken = BTreeSet::new();
     let mut taken_elsewhere = BTreeSet::new();
@@ -108,11 +126,8 @@ async fn judge_outputs(
                 rule.keep == weir_rules::Keep::UntilRead && rule.is_reader(step)
             };
             let (rules, setting) = (&overview.rules.pipeline, &mut launch.setting);
-            // A launcher gives both outputs pipes, but so may the caller of a step that has no other result.
-            let files = rules.files.iter().map(|rule| &rule.writer);
-            let mut writers = files.chain(rules.directories.iter().map(|rule| &rule.writer));
-            let may_be_result =
-                setting.shares_output || writers.all(|it| it.as_deref() != Some(&**step));
+            // A launcher gives both outputs pipes, but so may a caller that takes a result there.
+            let may_be_result = setting.shares_output || !ignores_pipes;
             if setting.shares_at_once {
                 setting.shares_output = may_be_result && rules.files.iter().any(frees);
             }

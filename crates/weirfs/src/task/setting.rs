@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use rustix::fs::{FileType, SeekFrom};
+use rustix::fs::{AtFlags, CWD, FileType, SeekFrom, StatxFlags};
 use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
 use weir_net::{Cluster, NodeSpec};
@@ -20,6 +20,9 @@ use super::output::{self, Sharing};
 pub const INPUT: &str = "stdin";
 /// And for standard output, which nothing satisfies.
 const OUTPUT: &str = "stdout";
+/// And for the inputs on its other descriptors, likewise.
+const OTHER_INPUTS: &str = "descriptors";
+const IF_IDLE: &str = "If your launcher's pipes bring only logs, as those of srun and ssh do, use `weir retries --ignore-pipes`";
 const MOST_VARIABLE_BYTES: usize = 4096;
 
 /// Variables that describe a host, a login or a job, and so differ between the runs of one task.
@@ -116,6 +119,29 @@ fn input() -> Stdin {
     }
 }
 
+/// Whether it has inherited a descriptor above 2 that only reads, from a pipe or a file with bytes. A pipe of which it
+/// has both ends only passes tokens, as `make` does.
+fn has_other_inputs() -> bool {
+    let numbers = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let numbers = numbers.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let is_input = |number: i32| {
+        // SAFETY: these calls take only numbers, and fail for a descriptor that has been closed.
+        let (own, flags) = unsafe { (libc::fcntl(number, libc::F_GETFD), libc::fcntl(number, libc::F_GETFL)) };
+        let link = format!("/proc/self/fd/{number}");
+        // A look that asked the mount could wait for a growing file.
+        let found = || rustix::fs::statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
+        let is_written = || std::fs::read_link(&link).is_ok_and(|it| open_for_writing(std::process::id()).contains(&it));
+        own == 0
+            && flags & (libc::O_ACCMODE | libc::O_PATH) == libc::O_RDONLY
+            && found().is_ok_and(|it| match FileType::from_raw_mode(it.stx_mode.into()) {
+                FileType::RegularFile => it.stx_size > 0,
+                FileType::Fifo => !is_written(),
+                _ => false,
+            })
+    };
+    numbers.filter(|&number| number > 2).any(is_input)
+}
+
 /// Its standard output, if that is in a mount.
 pub fn output(cluster: &Cluster) -> Option<PathBuf> {
     in_mount(cluster, 1)
@@ -181,13 +207,16 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
     let from_start = printed.as_ref().filter(|(_, appends)| !appends);
     let sharing = from_start.map(|(path, _)| output::sharing(path)).or_else(output::piping);
     let sharing = sharing.unwrap_or(Sharing::Nobody);
-    let in_mount = inside(dir);
+    let (in_mount, input) = (inside(dir), input());
     Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
         in_mount,
         launcher: Vec::new(),
         variables: variables(),
-        input: input(),
+        may_be_fed: input == Stdin::Empty && super::feeding::may_be_fed(),
+        was_fed: input == Stdin::Spent && output::is_pipe(stdin()),
+        has_other_inputs: has_other_inputs(),
+        input,
         shares_output: matches!(sharing, Sharing::InTurn | Sharing::AtOnce),
         shares_at_once: matches!(sharing, Sharing::AtOnce | Sharing::Unknown),
         output: printed.or_else(output_elsewhere).map(|(path, appends)| (name(&path), appends)),
@@ -199,7 +228,8 @@ pub fn lacking(setting: &Setting) -> Vec<String> {
     let words = setting.variables().map(|(name, digest)| format!("{name}={digest}"));
     let input = (setting.input == Stdin::Spent).then(|| INPUT.to_owned());
     let output = setting.shares_output.then(|| OUTPUT.to_owned());
-    words.filter(|word| check(word).is_err()).chain(input).chain(output).collect()
+    let others = setting.has_other_inputs.then(|| OTHER_INPUTS.to_owned());
+    words.filter(|word| check(word).is_err()).chain(input).chain(others).chain(output).collect()
 }
 
 /// Refuses unless this process has what a word of `--needs` stands for.
@@ -217,13 +247,16 @@ pub fn check(need: &str) -> Result<()> {
         None if need == INPUT => ensure!(
             input() != Stdin::Empty,
             "the failed task had standard input that weir cannot give it again; \
-             redirect it from a file, or leave out `--needs {INPUT}`"
+             redirect it from a file, or leave out `--needs {INPUT}`. {IF_IDLE}"
+        ),
+        None if need == OTHER_INPUTS => bail!(
+            "the failed task could read a descriptor above 2; give it the same, and leave out `--needs {OTHER_INPUTS}`. {IF_IDLE}"
         ),
         None if need == OUTPUT => bail!(
             "the failed task's standard output was a pipe, or a file that other tasks may have printed into; \
              send it there, with `>>` to add to a file or `>` to replace it, and leave out `--needs {OUTPUT}`. \
              To add to a failed file, `weir salvage --restore` or `weir accept` it first. \
-             If an accepted file has this task's output already, give the task up with `weir write-off`"
+             If an accepted file has this task's output already, give the task up with `weir write-off`. {IF_IDLE}"
         ),
         None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),
     }

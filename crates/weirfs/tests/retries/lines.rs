@@ -125,7 +125,9 @@ fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
             .shell(0, &format!("{start} $WEIR run --step w -- sh -c '{job}; {BROKEN}' {end}"))
             .fails();
         touch(&cluster, "mended");
-        assert_eq!(retry_all(&cluster, "").wait().stderr.contains("standard input"), is_refused);
+        retry_all(&cluster, "").fails_with("standard input");
+        let retried = weir_testkit::scripts::script(&cluster, "weir retries --ignore-pipes | bash -e");
+        assert_eq!(retried.wait().stderr.contains("standard input"), is_refused);
         assert_eq!(awaited(&cluster), usize::from(is_refused));
     }
 }
@@ -263,7 +265,8 @@ fn the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through() {
     wait_until("the log to hear of it", || cluster.logs().contains("has been fed"));
     cluster.kill(3);
     wait_until("their loss", || awaited(&cluster) == 2);
-    assert_eq!(cluster.weir(&["retries"]).succeeds().matches("--needs stdin").count(), 1);
+    let script = cluster.weir(&["retries", "--ignore-pipes"]).succeeds();
+    assert_eq!(script.matches("--needs stdin").count(), 1);
 }
 
 #[test]
@@ -345,4 +348,47 @@ fn a_line_does_not_need_the_list_of_a_loop_that_had_ended_before_its_task_began(
     assert_eq!(awaited(&cluster), 1);
     touch(&cluster, "mended");
     retry_all(&cluster, "").succeeds();
+}
+
+/// The one line that there is has `--needs` for `word`, unless the operator says that pipes do not matter.
+#[track_caller]
+fn assert_needs_a_declaration(cluster: &Cluster, word: &str) {
+    wait_until("the failure", || awaited(cluster) == 1);
+    let needs = format!("--needs {word}");
+    assert!(cluster.weir(&["retries"]).succeeds().contains(&needs));
+    retry_all(cluster, "").fails_with("weir retries --ignore-pipes");
+    assert!(!cluster.weir(&["retries", "--ignore-pipes"]).succeeds().contains(&needs));
+}
+
+#[test]
+fn the_line_of_a_task_that_was_fed_just_before_its_loss_refuses() {
+    let rules = "files = [{ path = 'raw', readers = ['w'] }]";
+    let cluster = Cluster::builder(WEIR, rules).nodes(4).start();
+    let mut task = started(&cluster, 3, "w", "echo; read -r; echo fed; read -r");
+    cluster.pause(3);
+    task.send_line("row");
+    task.wait_for_output("fed");
+    cluster.kill(3);
+    assert_needs_a_declaration(&cluster, "stdin");
+}
+
+#[test]
+fn a_line_has_or_needs_every_input_of_its_task() {
+    for (line, word) in [
+        ("echo row | { until read -t0; do sleep 0.01; done; $WEIR run --step w -- false; true; }", "stdin"),
+        ("echo row >$SCRATCH/list; $WEIR run --step w -- false 3<$SCRATCH/list", "descriptors"),
+        ("$WEIR run --step w -- false <(echo row)", "descriptors"),
+    ] {
+        let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['w'] }]");
+        cluster.shell(0, line).wait();
+        assert_needs_a_declaration(&cluster, word);
+    }
+}
+
+#[test]
+fn a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes() {
+    let rules = "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }, { path = 'cal', writer = 'w' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "$WEIR run --step w -- false 2>&1 | cat").fails();
+    assert_needs_a_declaration(&cluster, "stdout");
 }
