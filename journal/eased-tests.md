@@ -154,3 +154,47 @@ The feature [has gone](rings-beside-threads.md), and `preload buffers` is now `p
 | `a_writer_holds_nothing_back_once…` | It is gone, as stdio's own buffer is all that holds anything back. Its killed writer is in `a_kill_beside_threads_that_write_fails_their_files` |
 | `a_committed_file_is_read_far_ahead_only_if…` | `a_reader_that_renames_and_changes…` demands the new bytes themselves |
 | `a_follower_does_not_wait…` and `a_buffer_does_not_count…` | They no longer ask whether a buffer was lent |
+
+## The earlier rows, revisited
+
+Each row above "Release 0.12.0" that says that a test is less strict, narrower or covers less was looked at again, by a developer who had written none of them.
+
+| Test or check | Outcome |
+|---|---|
+| The shards' invariant of two holders | **Restored.** A commit must list two unless it is a sealed output's, where any task's file was excused |
+| `a_hole_that_is_renamed_does_not_meet_a_bytes_rule` | **Restored.** Two readers start between the rename and the write |
+| `the_longer_of_two_capio_patterns_wins` | **Restored** on a cluster, as `programs capio::the_longer_of_two_patterns_wins` |
+| The planted bug "a short firing's image frees what it lacks" | **Made up for.** Core's `any_version_frees_nothing_for…` demands each guard by itself |
+| The simulator's check of freeing, in 35524083, which these rows had missed | It no longer demands that a lost output frees its input, and the rule now forbids that. The same new test demands the opposite |
+| `weir-sim grants`, `faults grants`; `a_match_whose_printed_row…`; the two tests of `keeping loops` | Their code has gone |
+| `a_directory_waits_for_the_growing_file…` | A flag with no rule is now refused |
+| `a_store_is_mirrored_though_a_separate_rule…` | Such rules are refused. **Rules that were stored still have no test** |
+| `a_task_keeps_its_inputs_until…busy`; `a_line_refuses_to_run_without…a_pipe` | Each old case now demands the safer answer, a failure or a refusal, in a test beside it |
+| `promises/loss_lies.py` | As strict: a lie among answers that are wrong already would prove nothing |
+| `an_ordinary_user_takes_files_and_they_are_freed` | It stays. Its predecessor took a file from any later session too, since one lapses by itself |
+| `a_leader_that_limps…` | **It stays less strict.** The `slow` scenarios demand the opposite of the old case |
+| `the_maker_of_a_lock_directory…` | **It stays less strict.** The old demand is [an open bug](bugs/mkdir-finds-a-name-that-has-just-gone.md), and goes beyond the 1 s that is promised |
+| `a_flag_that_is_written_again…` | **It stays less strict,** for [an open bug](bugs/finished-match-runs-again-on-freed-input.md) |
+| The patch `commit-with-one-copy` | **It stays cruder.** A commit that runs ahead of its copy is planted only in the simulator, as "a check overtakes its bytes" |
+
+Four changes of 0.12.0 had had no second reader:
+
+| Change | Verdict |
+|---|---|
+| Four gathering tests count `new_bytes` | As strict on which files come, and a file that is evicted and fetched again still counts twice. They no longer bound the bytes that come twice, but five older tests beside them do |
+| The simulator's `check/sights.rs` judges only the names that a partial view has | Sound, since a view answers for no other. It misses a member that comes after a firing if that node first asks for it later, which whole views still show. Four planted bugs were caught with it: a fired directory that grows in 225 of 500 nights, an older update in 44, a sync that does not wait in 18, and a failed file that commits in 71 |
+| The outside check's `fence` excuses a silent node with a lock, `rename` or `rmdir` | Sound. It excuses only the repeat's delay, as promise 111 does, and never a change after the fence. It also excuses a lock that a running task has given back, which is more than it need |
+| Two tests of saved results across an upgrade were deleted | They are back in `saving proofs`, across `weir down` and `weir up`. `saving upgrade::a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends` has the second on a cluster that 0.4.0 stored. **A reset under an earlier release is still not covered** |
+
+These changed with the fixes that came next, and have had no second reader.
+
+| Test | Change |
+|---|---|
+| Three of `handles locks`, on a directory's lock without the library | They demanded that holders take turns, and now demand [the refusal](bugs/directory-flock-has-two-holders.md) |
+| `so_does_slurms_however_late…`, which was marked | It sends `SIGCONT` first, as Slurm does. Its predecessor signalled only the command |
+| `hosts ssh::nor_does_it_if_its_clock_is_ahead`, which was marked | Tomorrow's date is planted before the start, since a running server no longer writes its clock's |
+| `a_copy_of_the_cluster…` and `nor_does_a_start_after_a_discard…`, which were marked | One has a real copy where it had a restore. The other unmounts a disk where it renamed a folder, which another test demands is made again |
+| `a_file_of_two_modules_ends_once_both_have`, which was marked; `a_pattern_for_files_does_not_make_a_second_writer…` | The first's workflow is refused, which `weir-rules` tests. The second's says `on_close` |
+| Two of `retries lines` | Their old demands hold under `--ignore-pipes`, and they refuse without it |
+| `faults overflow`'s list of stored files | It leaves out `used-by` |
+| Fourteen marked tests, which now call `shared_limit`, as two new ones do | They demand the same answer as before, and that a plain folder gives it too. [Their bugs](../docs/known-issues.md#limits-that-a-plain-folder-shares) are listed as limits, and are not fixed |

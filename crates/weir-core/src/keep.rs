@@ -145,6 +145,29 @@ mod tests {
     use super::*;
     use crate::{Incarnation, NodeId};
 
+    /// Each of these guards is enough, and the simulator's nights cannot tell which one has held.
+    #[test]
+    fn any_version_frees_nothing_for_a_marked_cut_or_lost_output_nor_a_member_that_was_left_out() {
+        let rules = "files = [{ path = 'raw', keep = { until = 'image', any_version = true } }, { path = 'image', writer = 'w' }]";
+        let rules = weir_rules::Pipeline::reread(rules).unwrap();
+        let committed = |written_at| {
+            let id = crate::GenId { home: Incarnation::new(NodeId(0), 2), serial: written_at };
+            let (dates, state) = (Dates { written_at, ..Dates::default() }, crate::State::Committed(crate::Sum { bytes: 1, crc: 0 }));
+            Generation { dates, state, holders: vec![id.home], ..Generation::growing(id, Default::default(), None) }
+        };
+        let frees = |change: fn(&mut Generation, &mut Generation)| {
+            let (mut kept, mut output) = (committed(1), committed(2));
+            change(&mut kept, &mut output);
+            let output = Awaited { path: "image".into(), output, is_condensed: false };
+            output.frees(&kept, &"raw".into(), &rules.files[0])
+        };
+        assert!(frees(|_, _| {}));
+        assert!(!frees(|kept, _| kept.is_left_out = true));
+        assert!(!frees(|_, output| output.incomplete = Some(crate::Mark::of("short"))));
+        assert!(!frees(|_, output| output.author = Some(crate::Author::CopiedRemains)));
+        assert!(!frees(|_, output| output.holders.clear()));
+    }
+
     #[test]
     fn a_file_that_its_folders_rename_has_missed_waits_for_an_output_after_its_bytes() {
         let written = |written_at| {

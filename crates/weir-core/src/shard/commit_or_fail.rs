@@ -58,7 +58,10 @@ impl Shard {
         let sender = if let Holders::Asked(sender, _) = holders { sender } else { id.home };
         let mut committed = growing(sender, entry.record(id))?.clone();
         let declared = committed.shape.declared_bytes;
+        let is_sealed = matches!(holders, Holders::Sealed(_));
         self.list_holders(holders, &mut committed)?;
+        let is_safe = is_sealed || committed.holders.len() >= 2;
+        assert!(is_safe || !output.checks_invariants, "{committed:?} commits on one node");
         if let Some(declared) = declared.filter(|&declared| declared != sum.bytes) {
             return Err(Refusal::Invalid(format!(
                 "it has {} bytes, and its rule declares {declared}",

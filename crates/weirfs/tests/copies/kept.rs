@@ -103,8 +103,11 @@ fn a_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
     let mut writer = cluster.task(1, "w", fill);
     writer.wait_for_output("moved");
     cluster.weir(&["wait", "d.vis"]).succeeds();
+    let early = [r"tr '\0' 0 < small", r"tr '\0' 0 < b.vis | uniq"]
+        .map(|line| weir_testkit::scripts::settled(&cluster, cluster.task(2, "r", line)));
     writer.send_line("");
     writer.succeeds();
+    assert_eq!(early.map(|reader| reader.succeeds()), ["sky\n", "y\n"]);
     assert_eq!(cluster.task(2, "r", "cat small; uniq b.vis").succeeds(), "sky\ny\n");
     cluster.task(1, "w", "mv c c.vis").fails_with("unwritten range");
     cluster.task(2, "r", "cat c.vis").fails();

@@ -131,3 +131,22 @@ fn a_wait_fails_for_a_file_that_a_later_rule_takes_out_of_a_saved_folder() {
         }
     }
 }
+
+#[test]
+fn the_longer_of_two_patterns_wins() {
+    use weir_testkit::scripts::{answer, settled};
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), "");
+    let rules = r#"{"name": "night", "IO_Graph": [{"name": "r", "input_stream": ["images/final"]},
+        {"name": "w", "output_stream": ["images/final"], "streaming": [
+            {"name": ["*.dat"], "committed": "on_close", "mode": "no_update"},
+            {"dirname": ["images/final"], "committed": "on_termination", "mode": "update"}]}]}"#;
+    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
+    cluster.weir(&["apply", "night.json"]).succeeds();
+    let line = "mkdir -p images/final; cd images/final; echo one >a.dat; echo paused; read -r; echo two >>a.dat";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("paused");
+    let reader = settled(&cluster, cluster.task(1, "r", "cat images/final/a.dat"));
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(answer(reader), "one two");
+}

@@ -330,3 +330,27 @@ fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
     assert_says(&saved(&cluster, "out").concat(), "sky.weir-incomplete");
     assert_eq!(set_aside(&cluster, "out/sky"), ["0: old"]);
 }
+
+#[test]
+fn an_earlier_nights_copy_is_not_taken_for_tonights_after_a_restart() {
+    let rules = "steps.image.tasks = 1
+        files = [{ path = 'out/*', writer = 'image', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "echo monday >out/a").succeeds();
+    cluster.shell(0, "$WEIR wait --saved; $WEIR rm out/a; $WEIR reset").succeeds();
+    cluster.down();
+    cluster.restart();
+    cluster.task(0, "image", "echo tuesday >out/b").succeeds();
+    cluster.weir(&["rm", "out/b"]).succeeds();
+    cluster.weir(&["wait", "--saved", "out/a"]).fails();
+    cluster.weir(&["wait", "--saved", "out/b"]).succeeds();
+}
+
+#[test]
+fn a_wait_for_a_result_that_was_deleted_before_a_restart_finds_its_copy() {
+    let cluster = cluster();
+    cluster.shell(0, "echo sky >out/a; $WEIR wait --saved out/a; $WEIR rm out/a").succeeds();
+    cluster.down();
+    cluster.restart();
+    cluster.weir(&["wait", "--saved", "out/a"]).succeeds();
+}

@@ -92,3 +92,11 @@ fn a_stored_rule_for_any_depth_makes_stores_and_an_earlier_removal_is_not_forgot
     cluster.task(0, "flag", "rm out/z/b").succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["c: 1"]);
 }
+
+/// The stored cluster has a copy of `out/all/1`, and had deleted the file.
+#[test]
+fn a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends() {
+    let cluster = upgraded("unsaved");
+    let waited = cluster.weir(&["wait", "--saved", "out/all/1"]).fails();
+    assert!(waited.contains("which night"), "{waited}");
+}
