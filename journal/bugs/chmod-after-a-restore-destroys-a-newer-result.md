@@ -28,4 +28,4 @@ An edit still overwrites a lost version whose program had dated it no later than
 The wait now goes by the time of the file's last copy too. It costs one `stat` for a file with an old time in a folder from before the start. `a_change_that_saves_nothing_does_not_confirm_another_version` covers it.
 
 **Still open.** Independent testing of those fixes found `sed-after-a-restore-destroys-a-newer-result`. A new file that is made from the backup's, and takes its name when that is free or by a rename after its own commit, has no tie to it. It overwrites the newer copy as any new result does.
-The saver could tell only if the catalog knew the last copy at every path, or when each restored backup had been taken. There was no time for either. `so_does_a_new_file_that_is_made_from_a_backups` is marked as known to fail.
+The saver could tell only if the catalog knew the last copy at every path, or when each restored backup had been taken. There was no time for either. `a_new_file_that_is_made_from_a_backups_is_saved_over_the_newer_copy` shows what is left, and that a plain folder gives the same.

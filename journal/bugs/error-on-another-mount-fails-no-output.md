@@ -12,4 +12,4 @@ So no pipeline that works on a healthy cluster depends on another node's mount. 
 **What is left.** If the other server is dead before the task's first use, the kernel gives the error and no server hears of it. A program that ignores that error still succeeds, though the same task fails whenever that node is up.
 Failing every task of the host would break the promise that another node's loss fails nothing. Hiding the other mounts needs a mount namespace, which an ordinary user may not have.
 
-**Tests.** `handles outsiders::a_task_that_ignores_another_mounts_refusal_commits_nothing_more`. For what is left, `commits declared::a_task_fails_if_a_read_through_another_nodes_mount_has_failed`, which is expected to fail.
+**Tests.** `handles outsiders::a_task_that_ignores_another_mounts_refusal_commits_nothing_more`. `commits declared::a_task_that_ignores_the_error_of_another_nodes_dead_mount_succeeds` shows what is left, and that a plain folder gives the same.

@@ -10,4 +10,4 @@
 
 **Cost.** Root can still write there in the moment between its own `umount` and the server's waking. An immutable folder would close that, but could not be removed after a crash.
 
-`open as_root::root_cannot_write_below_a_mount_that_it_has_just_detached` shows that, and is marked as known to fail.
+`open as_root::root_writes_below_a_mount_that_it_has_just_detached` shows what is left, and that a plain folder gives the same.

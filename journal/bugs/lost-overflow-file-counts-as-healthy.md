@@ -16,6 +16,6 @@ It stays listed, and reads still try it, so its sound bytes can be read and so c
 **Tests.** `copies overflow::a_file_that_is_missing_there_is_found_with_no_read_and_is_not_healthy`, `a_wait_finds_out_for_itself_that_a_file_has_gone_from_there`, `a_wait_does_not_stand_for_each_path_while_it_is_away` and `damage_there_is_known_through_a_restart_and_costs_only_its_bytes`.
 
 **Still open.** Damage inside a file is unknown until a read meets it, and that read gets `EIO`. Having `weir wait` read the bytes back was rejected: it would take hours for a night's folder, in a command that scripts run before each step, and says nothing of the next minute.
-`copies overflow::a_wait_fails_for_a_file_that_is_damaged_there` is marked as known to fail.
+`copies overflow::a_wait_does_not_read_a_file_that_is_damaged_there` shows what is left, and that a plain folder gives the same.
 
 Independent testing of the look at the overflow found the regression `wait-takes-5s-a-path-while-the-overflow-is-away`, which is repaired.

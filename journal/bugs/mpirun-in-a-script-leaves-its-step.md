@@ -12,4 +12,4 @@
 
 **Tests.** `tasks endings::what_a_task_starts_with_mpirun_on_another_host_is_refused`.
 
-`hosts ssh::what_a_task_starts_with_ssh_lists_no_half_scan` shows the limit, and is marked as known to fail.
+`hosts ssh::what_a_task_starts_with_ssh_is_no_reader_and_lists_what_is_there` shows what is left, and that a plain folder gives the same.

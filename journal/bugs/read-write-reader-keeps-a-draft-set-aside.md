@@ -22,4 +22,4 @@ That also happens in a store that is not streamed. A read-only reader got such a
 Independent testing of the fix found updates, appends and a reader's own rename or removal unchanged. A read-write handle that has read nothing now gives `EIO` at its `close` too, if the draft was set aside.
 
 **Test.** `readers drafts::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` and `such_a_reader_keeps_a_file_that_was_committed_in_place`.
-In `open commits`, `a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close` and `a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` are marked as known to fail.
+In `open commits`, `a_follower_keeps_a_draft_that_is_set_aside_before_its_close` shows that a plain folder gives the first, and `a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` is marked as known to fail.

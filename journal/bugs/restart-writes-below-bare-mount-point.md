@@ -14,6 +14,6 @@ Hosts with their own copies need no note: each would see a bare folder of its ow
 
 **Cost.** A stored field, an op and a query of level 12. An empty folder that was really deleted must be made by hand, as status says.
 
-**Limit.** The first `weir up --overflow` on one host takes the path as it finds it, like `mkdir -p`, unless `/etc/fstab` lists a disk there.
+**Limit.** The first `weir up --overflow` on one host takes the path as it finds it, like `mkdir -p`, unless `/etc/fstab` lists a disk there. `as_root::a_first_start_takes_a_bare_mount_point_that_the_host_does_not_list` shows both.
 
 **Tests.** `copies overflow::a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away`, `as_root::a_new_cluster_makes_nothing_below_a_mount_point_that_the_host_lists` and `nor_does_a_start_after_a_discard_though_the_host_does_not_list_it`.

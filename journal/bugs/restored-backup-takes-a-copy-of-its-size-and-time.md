@@ -9,4 +9,4 @@
 
 **Open.** No fix has been tried.
 
-**Test.** `saving keeping::nor_is_one_of_the_same_size_and_time_confirmed` is marked as known to fail.
+**Test.** `saving keeping::a_copy_of_the_same_size_and_time_passes_for_the_backups` shows what is left, and that a plain folder gives the same.

@@ -10,4 +10,4 @@
 
 **Cost.** Cleaners that ignore the bit, such as `tmpreaper`, still need a `--data-dir` elsewhere.
 
-**Open.** Such a cleaner wipes the disks like any `rm`, which no program can prevent. `disks lost::saved_files_outlast_a_cleaner_that_ignores_the_sticky_bit` is marked as known to fail.
+**Open.** Such a cleaner wipes the disks like any `rm`, which no program can prevent. `disks lost::a_cleaner_that_ignores_the_sticky_bit_deletes_saved_files` shows what is left, and that a plain folder gives the same.

@@ -152,8 +152,16 @@ mod tests {
         let rules = weir_rules::Pipeline::reread(rules).unwrap();
         let committed = |written_at| {
             let id = crate::GenId { home: Incarnation::new(NodeId(0), 2), serial: written_at };
-            let (dates, state) = (Dates { written_at, ..Dates::default() }, crate::State::Committed(crate::Sum { bytes: 1, crc: 0 }));
-            Generation { dates, state, holders: vec![id.home], ..Generation::growing(id, Default::default(), None) }
+            let (dates, state) = (
+                Dates { written_at, ..Dates::default() },
+                crate::State::Committed(crate::Sum { bytes: 1, crc: 0 }),
+            );
+            Generation {
+                dates,
+                state,
+                holders: vec![id.home],
+                ..Generation::growing(id, Default::default(), None)
+            }
         };
         let frees = |change: fn(&mut Generation, &mut Generation)| {
             let (mut kept, mut output) = (committed(1), committed(2));

@@ -24,6 +24,13 @@ pub fn known_bug<T: PartialEq + Debug>(name: &str, found: T, answers: Answers<T>
     assert_eq!(found, answers.wrong, "this is wrong, and it is not the known bug {name}");
 }
 
+/// Asserts that weir and a plain folder, in that order, both give `answer` where the limit `name` says so.
+#[track_caller]
+pub fn shared_limit<T: PartialEq + Debug>(name: &str, [found, plain]: [T; 2], answer: T) {
+    assert_eq!(plain, answer, "a plain folder does not share the limit {name}");
+    assert_eq!(found, answer, "weir does not do what a plain folder does in {name}");
+}
+
 /// Asserts that a program that should succeed has failed with `error`, for the bug `name`.
 #[track_caller]
 pub fn known_error(name: &str, finished: &Finished, error: &str) {

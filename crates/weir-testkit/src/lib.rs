@@ -43,7 +43,7 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::Cluster;
-pub use known::{Answers, known_bug, known_error, known_hang};
+pub use known::{Answers, known_bug, known_error, known_hang, shared_limit};
 pub use network::Network;
 pub use ports::Reserved;
 pub use process::{Finished, Running, signal};

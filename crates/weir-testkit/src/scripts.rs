@@ -33,3 +33,9 @@ pub fn script(cluster: &Cluster, line: &str) -> Running {
     bash.args(["-eo", "pipefail", "-c", &format!("PATH=${{WEIR%/*}}:$PATH; {line}")]);
     cluster.spawn(bash)
 }
+
+/// What a bash line [answers](answer) in a new plain folder, for a comparison with the mount.
+#[track_caller]
+pub fn in_plain_folder(cluster: &Cluster, line: &str) -> String {
+    answer(script(cluster, &format!("cd $(mktemp -dp $SCRATCH); {line}")))
+}

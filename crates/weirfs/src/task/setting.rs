@@ -126,11 +126,22 @@ fn has_other_inputs() -> bool {
     let numbers = numbers.filter_map(|it| it.file_name().to_str()?.parse().ok());
     let is_input = |number: i32| {
         // SAFETY: these calls take only numbers, and fail for a descriptor that has been closed.
-        let (own, flags) = unsafe { (libc::fcntl(number, libc::F_GETFD), libc::fcntl(number, libc::F_GETFL)) };
+        let (own, flags) =
+            unsafe { (libc::fcntl(number, libc::F_GETFD), libc::fcntl(number, libc::F_GETFL)) };
         let link = format!("/proc/self/fd/{number}");
         // A look that asked the mount could wait for a growing file.
-        let found = || rustix::fs::statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE | StatxFlags::SIZE);
-        let is_written = || std::fs::read_link(&link).is_ok_and(|it| open_for_writing(std::process::id()).contains(&it));
+        let found = || {
+            rustix::fs::statx(
+                CWD,
+                &link,
+                AtFlags::STATX_DONT_SYNC,
+                StatxFlags::TYPE | StatxFlags::SIZE,
+            )
+        };
+        let is_written = || {
+            std::fs::read_link(&link)
+                .is_ok_and(|it| open_for_writing(std::process::id()).contains(&it))
+        };
         own == 0
             && flags & (libc::O_ACCMODE | libc::O_PATH) == libc::O_RDONLY
             && found().is_ok_and(|it| match FileType::from_raw_mode(it.stx_mode.into()) {

@@ -170,7 +170,7 @@ fn a_task_has_no_file_to_lose_with_another_nodes_mount() {
 }
 
 #[test]
-fn a_task_fails_if_a_read_through_another_nodes_mount_has_failed() {
+fn a_task_that_ignores_the_error_of_another_nodes_dead_mount_succeeds() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "w", "echo 1 > in.exit").succeeds();
     let input = cluster.path(1, "in.exit");
@@ -178,7 +178,23 @@ fn a_task_fails_if_a_read_through_another_nodes_mount_has_failed() {
     let mut task = started(&cluster, 0, "w", &line);
     cluster.kill(1);
     task.send_line("");
-    let succeeds = weir_testkit::Answers { right: false, wrong: true };
-    let bug = "error-on-another-mount-fails-no-output";
-    weir_testkit::known_bug(bug, task.wait().status.success(), succeeds);
+    task.succeeds();
+    let found = weir_testkit::scripts::answer(cluster.task(0, "w", "wc -c < out.exit"));
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        &format!("! cat {} > out.exit; wc -c < out.exit", input.display()),
+    );
+    weir_testkit::shared_limit("error-on-another-mount-fails-no-output", [&*found, &plain], "0");
+}
+
+#[test]
+fn a_program_that_closes_its_flag_as_it_fails_commits_what_waits_for_that() {
+    let rules = "files = [{ path = 'a', commit.after = 'flag' }, { path = 'flag', writer = 'w', commit = 'close' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let dies = r#"perl -e 'open my $a, ">a"; open my $flag, ">flag"; print $a "half"; die'"#;
+    cluster.task(0, "w", dies).fails();
+    let found = cluster.task(1, "r", "test -e flag; cat a").succeeds();
+    let plain =
+        weir_testkit::scripts::in_plain_folder(&cluster, &format!("! {dies}; test -e flag; cat a"));
+    weir_testkit::shared_limit("killed-task-fails-a-closed-after-file", [&*found, &plain], "half");
 }

@@ -65,3 +65,18 @@ fn with_own_mounts(line: &str, overflow: &str) -> String {
     command.args(["--mount", "bash", "-ec", &format!("{start}\n{line}")]);
     weir_testkit::Running::spawn(&sandbox, command).succeeds()
 }
+
+#[test]
+fn a_first_start_takes_a_bare_mount_point_that_the_host_does_not_list() {
+    let after = |line: &str| {
+        let hides = r#"until [ "$(ls disk)" ]; do sleep 0.1; done; mount --bind real disk; ls disk; umount -l disk; echo hidden"#;
+        with_own_mounts(
+            &format!("mkdir disk real; {line}; {hides}; $WEIR down --discard >&2 || true"),
+            "disk",
+        )
+    };
+    let found =
+        ["$WEIR up --memory 32MiB --spill 0 --overflow $OVERFLOW >&2", "mkdir -p $OVERFLOW/files"]
+            .map(after);
+    weir_testkit::shared_limit("restart-writes-below-bare-mount-point", found, "hidden\n".into());
+}

@@ -145,7 +145,7 @@ fn every_old_file_keeps_one_name_though_some_shards_lose_its_move() {
 }
 
 #[test]
-fn saved_files_outlast_a_cleaner_that_ignores_the_sticky_bit() {
+fn a_cleaner_that_ignores_the_sticky_bit_deletes_saved_files() {
     let cluster = nodes(3).start();
     cluster.task(0, "w", "echo sky > a").succeeds();
     down(&cluster);
@@ -155,6 +155,15 @@ fn saved_files_outlast_a_cleaner_that_ignores_the_sticky_bit() {
         cluster.spawn(cleaner).succeeds();
     }
     cluster.restart();
-    let read = cluster.task(0, "r", "cat a").wait();
-    weir_testkit::known_error("tmp-cleaning-deletes-saved-files", &read, "Input/output error");
+    cluster.task(0, "r", "cat a").fails_with("Input/output error");
+    let found = weir_testkit::scripts::answer(cluster.task(0, "r", "cat a"));
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        "echo sky >a; chmod +t a; find -type f -delete; cat a",
+    );
+    weir_testkit::shared_limit(
+        "tmp-cleaning-deletes-saved-files",
+        [&*found, &plain],
+        "(exit status: 1)",
+    );
 }

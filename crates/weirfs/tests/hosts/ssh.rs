@@ -373,7 +373,7 @@ fn a_hold_that_is_refused_from_a_login_host_is_not_remembered() {
 }
 
 #[test]
-fn what_a_task_starts_with_ssh_lists_no_half_scan() {
+fn what_a_task_starts_with_ssh_is_no_reader_and_lists_what_is_there() {
     let site = site(3, "h1\nh2\nh3\n");
     site.write(
         "night.toml",
@@ -384,6 +384,12 @@ fn what_a_task_starts_with_ssh_lists_no_half_scan() {
     let list = r#"ssh -F $OLDPWD/ssh_config h2 "ls ${WEIR_MOUNT@Q}/scan > $OLDPWD/listed""#;
     task(&site, "h1", "r", list).wait();
     let listed = site.read("listed");
-    let answers = weir_testkit::Answers { right: "", wrong: "1\n" };
-    weir_testkit::known_bug("mpirun-in-a-script-leaves-its-step", &*listed, answers);
+    on(
+        &site,
+        "h1",
+        r#"mkdir plain; echo > plain/1; ssh -F ssh_config h2 "ls $PWD/plain > $PWD/listed""#,
+    )
+    .succeeds();
+    let plain = site.read("listed");
+    weir_testkit::shared_limit("mpirun-in-a-script-leaves-its-step", [&*listed, &plain], "1\n");
 }

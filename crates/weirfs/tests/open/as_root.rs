@@ -17,26 +17,40 @@ fn a_file_that_is_bound_elsewhere_can_be_appended_to() {
 }
 
 #[test]
-fn root_cannot_write_below_a_mount_that_it_has_just_detached() {
+fn root_writes_below_a_mount_that_it_has_just_detached() {
     let cluster = Cluster::start(WEIR, "");
     cluster.pause(0);
     let line = "umount --lazy --no-canonicalize --internal-only $N1; echo lost >$N1/result && echo written";
     let found = script(&cluster, line).wait().stdout;
     cluster.resume(0);
-    let answers = Answers { right: "", wrong: "written\n" };
-    known_bug("lazily-unmounted-folder-takes-writes", &*found, answers);
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        "mkdir m disk; unshare --mount sh -ec 'mount --bind disk m; umount --lazy m; echo lost >m/result && echo written'",
+    );
+    weir_testkit::shared_limit(
+        "lazily-unmounted-folder-takes-writes",
+        [found.trim(), &plain],
+        "written",
+    );
 }
 
 #[test]
-fn a_container_cannot_write_below_the_mount_after_a_restart() {
+fn a_container_that_gets_no_new_mounts_writes_below_the_mount_after_a_restart() {
     let cluster = Cluster::start(WEIR, "");
     let line = format!("unshare --mount bash -c 'cd /; {PAUSE}; echo sky >$N1/a && echo written'");
     let container = paused(script(&cluster, &line));
     cluster.kill(0);
     cluster.restart();
-    let found = (resumed(container).wait().stdout.contains("written"), cluster.state(1, "a"));
-    let answers = Answers { right: (false, None), wrong: (true, None) };
-    known_bug("container-writes-below-the-mount", found, answers);
+    let found = answer(resumed(container));
+    assert_eq!(cluster.state(1, "a"), None);
+    // The disk is mounted where the container does not see that.
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        "mkdir m disk; mkfifo go; unshare --mount bash -ec '
+        unshare --mount sh -c \"echo >go; read _ <go; echo sky >m/a && echo written\" &
+        read -r <go; mount --bind disk m; echo >go; wait; ls m'",
+    );
+    weir_testkit::shared_limit("container-writes-below-the-mount", [&*found, &plain], "written");
 }
 
 const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";

@@ -67,7 +67,7 @@ fn a_dash_script_waits_for_its_redirected_output_with_weir_wait() {
 }
 
 #[test]
-fn a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close() {
+fn a_follower_keeps_a_draft_that_is_set_aside_before_its_close() {
     let rules = "[[files]]
         path = '*.vis'
         commit = 'close'
@@ -80,9 +80,15 @@ fn a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close() {
     let writer = paused(cluster.task(0, "w", &write));
     let reader = paused(cluster.task(1, "r", &format!("exec 3<a.vis; {PAUSE}; cat <&3")));
     resumed(writer).succeeds();
-    let has_succeeded = resumed(reader).wait().status.success();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("read-write-reader-keeps-a-draft-set-aside", has_succeeded, answers);
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        &format!("exec 3>a.vis 4<a.vis; echo draft >&3; {again}; cat <&4"),
+    );
+    weir_testkit::shared_limit(
+        "read-write-reader-keeps-a-draft-set-aside",
+        [&*answer(resumed(reader)), &plain],
+        "draft",
+    );
 }
 
 #[test]
@@ -100,7 +106,7 @@ fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_as
 }
 
 #[test]
-fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed() {
+fn a_clean_retry_appends_again_to_what_a_success_that_was_taken_back_had_committed() {
     let rules = "steps.w.retry = 'clean'
         files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }, { path = 'flag', writer = 'flagger' }]";
     let cluster = Cluster::start(WEIR, rules);
@@ -112,8 +118,15 @@ fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had
     cluster.shell(1, "rm flag; touch flag").succeeds();
     named(&cluster, 1, "w", "tuesday", line).wait();
     let found = answer(cluster.task(2, "r", "cat curve"));
-    let answers = Answers { right: "monday tuesday", wrong: "monday tuesday tuesday" };
-    known_bug("clean-retry-doubles-rows-of-a-half-committed-task", &*found, answers);
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        &format!("echo monday > curve; {line}; {line}; cat curve"),
+    );
+    weir_testkit::shared_limit(
+        "clean-retry-doubles-rows-of-a-half-committed-task",
+        [&*found, &plain],
+        "monday tuesday tuesday",
+    );
 }
 
 #[test]

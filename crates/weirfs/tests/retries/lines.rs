@@ -126,7 +126,8 @@ fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
             .fails();
         touch(&cluster, "mended");
         retry_all(&cluster, "").fails_with("standard input");
-        let retried = weir_testkit::scripts::script(&cluster, "weir retries --ignore-pipes | bash -e");
+        let retried =
+            weir_testkit::scripts::script(&cluster, "weir retries --ignore-pipes | bash -e");
         assert_eq!(retried.wait().stderr.contains("standard input"), is_refused);
         assert_eq!(awaited(&cluster), usize::from(is_refused));
     }
@@ -375,7 +376,10 @@ fn the_line_of_a_task_that_was_fed_just_before_its_loss_refuses() {
 #[test]
 fn a_line_has_or_needs_every_input_of_its_task() {
     for (line, word) in [
-        ("echo row | { until read -t0; do sleep 0.01; done; $WEIR run --step w -- false; true; }", "stdin"),
+        (
+            "echo row | { until read -t0; do sleep 0.01; done; $WEIR run --step w -- false; true; }",
+            "stdin",
+        ),
         ("echo row >$SCRATCH/list; $WEIR run --step w -- false 3<$SCRATCH/list", "descriptors"),
         ("$WEIR run --step w -- false <(echo row)", "descriptors"),
     ] {

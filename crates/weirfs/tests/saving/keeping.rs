@@ -110,13 +110,19 @@ fn so_does_an_edit_of_a_backups_file_or_a_link_to_it() {
 }
 
 #[test]
-fn so_does_a_new_file_that_is_made_from_a_backups() {
+fn a_new_file_that_is_made_from_a_backups_is_saved_over_the_newer_copy() {
     let cluster = restored(true);
     cluster.task(0, "edit", "mv out/a other; cat other/a >out/a").succeeds();
     assert_eq!(saved(&cluster, "out"), ["a: 1"]);
-    let answers = weir_testkit::Answers { right: 1, wrong: 0 };
-    let kept = set_aside(&cluster, "out/a").len();
-    weir_testkit::known_bug("chmod-after-a-restore-destroys-a-newer-result", kept, answers);
+    let found =
+        [contents(&archive(&cluster).join("out")), set_aside(&cluster, "out/a")].concat().join(" ");
+    let plain = weir_testkit::scripts::in_plain_folder(&cluster, "mkdir out archive; echo 1 >out/a; cp -a out backup; echo 2 >out/a; rsync -a out/ archive
+        rm -r out; mv backup out; sed -i '' out/a; rsync -aI out/ archive; cd archive; grep -H . * | sed 's/:/: /'");
+    weir_testkit::shared_limit(
+        "chmod-after-a-restore-destroys-a-newer-result",
+        [&*found, &plain],
+        "a: 1",
+    );
 }
 
 #[test]
@@ -129,14 +135,27 @@ fn a_change_that_saves_nothing_does_not_confirm_another_version() {
 }
 
 #[test]
-fn nor_is_one_of_the_same_size_and_time_confirmed() {
+fn a_copy_of_the_same_size_and_time_passes_for_the_backups() {
     let write = |version| format!("echo {version} > out/a; touch -d @1700000000 out/a");
     let cluster = restored_after(&write(1), &write(2), true);
     assert_eq!(cluster.shell(0, "cat out/a").succeeds(), "1\n");
     assert_eq!(contents(&archive(&cluster).join("out")), ["a: 2"]);
-    let status = cluster.weir(&["wait", "--saved", "out/a"]).status.code();
-    let answers = weir_testkit::Answers { right: Some(1), wrong: Some(0) };
-    weir_testkit::known_bug("restored-backup-takes-a-copy-of-its-size-and-time", status, answers);
+    cluster.weir(&["wait", "--saved", "out/a"]).succeeds();
+    let found = contents(&archive(&cluster).join("out")).concat();
+    let plain = weir_testkit::scripts::in_plain_folder(
+        &cluster,
+        &format!(
+            "mkdir out; {}; cp -a out backup; {}; rsync -a out/ archive
+        rm -r out; mv backup out; rsync -a out/ archive; echo a: $(<archive/a)",
+            write(1),
+            write(2)
+        ),
+    );
+    weir_testkit::shared_limit(
+        "restored-backup-takes-a-copy-of-its-size-and-time",
+        [&*found, &plain],
+        "a: 2",
+    );
 }
 
 #[test]
