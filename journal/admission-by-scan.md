@@ -74,6 +74,16 @@ Later scans' least room went from an eighth of a node to a 32nd. Attempts of `we
 
 So the turns now do most of the work in the model, and the reserve halves what is left.
 
+## The test that hung
+
+The first test of the reserve, on three nodes, hung in one run of about eight. A late judgement had been blamed, by reading. That was wrong: calibrators that started only once the cluster was full did not hang it in 5 runs, nor did 86 runs on a busy host. With the whole cluster on one core, one of the first 23 did.
+
+The late writer's node was the emptiest, so it had been given nearly every second copy, which the reserve does not limit. The scan's last member then stalled there, 1.5 MiB short, and nothing could move to the other two.
+It got no turn, for two reasons. A committed input of its scan might be freed first, but that was its own. And it was alone, so it was kept out of the last step's room.
+
+After 3 s, such inputs are now taken to wait for the files that are stuck, and the member gets its turn. In the model that also takes the last row to 0, 2, 9 and 28.
+`memory full::the_last_member_gets_the_last_steps_room…` forces that order, and the first test is back as it was.
+
 ## A scan that cannot fit
 
 An estimate [must refuse no write](bugs/estimate-refuses-a-scan-that-fits.md), and a refusal would not help: the directory would never fire, and keep its room. So the estimate goes to `weir status` and the log, as soon as a node is a quarter full.

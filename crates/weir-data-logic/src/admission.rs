@@ -153,18 +153,28 @@ pub struct Stuck {
     pub rank: u8,
 }
 
+/// The oldest scan's inputs that are committed and kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Inputs {
+    None,
+    MayBeFreed,
+    /// They have been waited for, so they probably wait for the files that are stuck.
+    Stay,
+}
+
 /// Which of a node's `stuck` files may go on into the next rank's share, and that rank.
 ///
 /// Unfinished files can neither move nor be freed, so several may each wait for the others' room. One
-/// is let finish, if they take most of the node, or if the scan has no input that `may_be_freed` soon.
-pub fn next_turn(room: &Room, stuck: &[Stuck], may_be_freed: bool) -> Option<(usize, u8)> {
+/// is let finish, if they take most of the node, or if no input of the scan may be freed soon.
+pub fn next_turn(room: &Room, stuck: &[Stuck], inputs: Inputs) -> Option<(usize, u8)> {
     let (index, first) =
         stuck.iter().enumerate().max_by_key(|(_, it)| (it.rank > it.given_rank, it.bytes))?;
     let (rank, last) = (first.rank.saturating_add(1), room.ranks.last_writer);
     let bytes = stuck.iter().map(|it| it.bytes).sum::<u64>();
-    let is_needed = !may_be_freed || bytes >= room.writers_share(first.given_rank) / 2;
-    // A member that is alone would gain nothing by the last step's room but to stop that step.
-    let may_be_last = stuck.len() > 1 || first.given_rank + 1 < last;
+    let is_needed =
+        inputs != Inputs::MayBeFreed || bytes >= room.writers_share(first.given_rank) / 2;
+    // A member that is alone, and frees no input, would gain nothing by the last step's room but to stop that step.
+    let may_be_last = stuck.len() > 1 || first.given_rank + 1 < last || inputs == Inputs::Stay;
     (is_needed && (rank < last || rank == last && may_be_last)).then_some((index, rank))
 }
 

@@ -5,7 +5,7 @@
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use weir_data_logic::admission::{self, Scan, Seen, Stuck, Tally};
+use weir_data_logic::admission::{self, Inputs, Scan, Seen, Stuck, Tally};
 use weir_data_logic::room::{Class, Ranks, Room};
 
 const CAPACITY: u64 = 1 << 30;
@@ -233,7 +233,7 @@ impl Night {
         }
     }
 
-    fn give_a_turn(&mut self, node: usize, stalled: &[usize]) {
+    fn give_a_turn(&mut self, node: usize, stalled: &[usize], still_for: u32) {
         let Some(oldest) = self.oldest() else { return };
         let own = Vec::from_iter(stalled.iter().filter(|&&at| self.files[at].scan == oldest));
         let stuck = Vec::from_iter(own.iter().map(|&&at| &self.files[at]).map(|it| Stuck {
@@ -243,7 +243,12 @@ impl Night {
         }));
         let may_be_freed =
             self.scan(oldest).iter().any(|it| !it.is_cal && it.state == State::Committed);
-        if let Some((index, rank)) = admission::next_turn(&self.rooms[node], &stuck, may_be_freed) {
+        let inputs = match may_be_freed {
+            false => Inputs::None,
+            true if still_for < 120 => Inputs::MayBeFreed,
+            true => Inputs::Stay,
+        };
+        if let Some((index, rank)) = admission::next_turn(&self.rooms[node], &stuck, inputs) {
             self.files[*own[index]].rank = rank;
         }
     }
@@ -281,7 +286,7 @@ impl Night {
                 self.relieve(node, stalled);
             }
             if still_for > 40 {
-                self.give_a_turn(node, stalled);
+                self.give_a_turn(node, stalled, still_for);
             }
         }
         for (node, room) in self.rooms.clone().iter().enumerate() {

@@ -25,6 +25,8 @@ const REFUSE_AFTER: Duration = Duration::from_secs(10);
 pub(crate) const HOPE_FOR: Duration = Duration::from_secs(600);
 /// How long it stands still before files that fill it together take turns.
 const TURNS_AFTER: Duration = Duration::from_secs(1);
+/// And how long while an input that may be freed would make room.
+const INPUTS_AWAITED_FOR: Duration = Duration::from_secs(3);
 /// A node that gains or loses less than this has stood still.
 const NOTABLE_BYTES: u64 = 1 << 20;
 /// A file that lacks a second copy tries again well within this time.
@@ -109,8 +111,10 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
         let mut stuck = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
         if moved_at.elapsed() >= TURNS_AFTER && !table.node.has_overflow() && !stuck.is_empty() {
-            _ = timeout(LOOK_LIMIT, table.give_a_turn(&stuck)).await;
-            moved_at = Instant::now();
+            let turn = table.give_a_turn(&stuck, moved_at.elapsed());
+            if timeout(LOOK_LIMIT, turn).await == Ok(true) {
+                moved_at = Instant::now();
+            }
         }
         stuck.retain(|it| stalled.contains(&it.growing.id));
         if refusals.stood_still_for() >= REFUSE_AFTER
@@ -137,22 +141,25 @@ struct Stuck {
 
 impl GrowingFiles {
     /// Only a file that commits when it is closed, or with its one match, makes room by being finished.
-    async fn give_a_turn(&self, stuck: &[Stuck]) {
+    async fn give_a_turn(&self, stuck: &[Stuck], still_for: Duration) -> bool {
         let is_attempts =
             |it: &GrowingFile| it.first_task().is_some_and(|task| task.work().is_some());
         let closing =
             stuck.iter().filter(|it| it.growing.commits_on_a_close() || is_attempts(&it.growing));
         let closing = Vec::from_iter(closing);
-        let Some(first) = closing.first() else { return };
-        let may_be_freed = self.node.keeps_whole_input(&first.oldest).await;
+        let Some(first) = closing.first() else { return false };
+        let inputs = match self.node.keeps_whole_input(&first.oldest).await {
+            false => admission::Inputs::None,
+            true if still_for < INPUTS_AWAITED_FOR => admission::Inputs::MayBeFreed,
+            true => admission::Inputs::Stay,
+        };
         let files = Vec::from_iter(closing.iter().map(|it| admission::Stuck {
             bytes: it.growing.writer.stored_bytes(),
             given_rank: it.given_rank,
             rank: it.growing.writer.rank(),
         }));
-        if let Some((index, rank)) = admission::next_turn(&self.node.room(), &files, may_be_freed) {
-            closing[index].growing.writer.raise_rank(rank);
-        }
+        let turn = admission::next_turn(&self.node.room(), &files, inputs);
+        turn.inspect(|&(index, rank)| closing[index].growing.writer.raise_rank(rank)).is_some()
     }
 
     async fn promote(&self, short: &[Arc<GrowingFile>]) -> Vec<Stuck> {

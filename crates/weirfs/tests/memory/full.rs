@@ -112,6 +112,18 @@ fn a_scan_that_lacks_one_chunk_holds_no_later_one_back() {
 }
 
 #[test]
+fn the_last_member_gets_the_last_steps_room_if_only_its_own_input_could_be_freed() {
+    let cluster = small(&night(UNTIL_CAL), "0").start();
+    cluster.task(0, "ingest", "mkdir -p raw/1; head -c 4M /dev/zero > raw/1/0").succeeds();
+    cluster.task(0, "calibrate", "mkdir -p cal/1; echo > cal/1/1; echo > cal/1/2").succeeds();
+    // It has no name, so it cannot move, as in a cluster whose other nodes are full. Members may fill 23 MiB.
+    let mut filler =
+        cluster.task(0, "image", "exec 3> $$; rm $$; head -c 16M /dev/zero >&3; echo full; read");
+    filler.wait_for_output("full");
+    cluster.task(0, "calibrate", "cat raw/1/0 > cal/1/0").succeeds();
+}
+
+#[test]
 fn files_that_fill_their_node_together_are_finished_in_turn() {
     let cluster = small(&night(UNTIL_CAL), "0").nodes(8).start();
     cluster.task(1, "calibrate", "mkdir -p cal/1; echo > cal/1/log").succeeds();
