@@ -24,6 +24,8 @@ const SLACK_BYTES: u64 = 4 << 20;
 
 /// Compaction gathers small writes into frames of this size.
 const FRAME_BYTES: u64 = 1 << 20;
+/// And those that a failure has held back into frames of so many.
+const WRITES_PER_FRAME: usize = 256;
 
 /// Where a node's log is.
 #[derive(Clone)]
@@ -95,38 +97,54 @@ impl Place {
         self.draft_with(|draft| draft.append_all(records))
     }
 
-    /// Drafts the log with `writes` added. A disk that takes no write costs no memory for that, since its node cannot spill either.
+    /// Drafts the log with `writes` added. It holds a frame at a time, since its node cannot spill either.
     pub fn redraft(&self, synced_bytes: Option<u64>, writes: &[LogWrite]) -> io::Result<LogFile> {
         self.draft_with(|draft| {
-            let mut records = self.read(synced_bytes)?;
-            records.apply(writes.to_vec());
-            draft.append_all(&records)
+            match File::open(self.dir.join(NAME)) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound && synced_bytes.is_none() => {}
+                file => {
+                    let file = file?;
+                    let mut log = LogFile::new(file.try_clone()?, 0);
+                    format::read(file, self.owner, synced_bytes, |writes| {
+                        log.count(&writes);
+                        Ok(())
+                    })?;
+                    log.count(writes);
+                    self.copy_live(&log.live_from, synced_bytes, draft)?;
+                }
+            }
+            writes.chunks(WRITES_PER_FRAME).try_for_each(|some| draft.append(some))
         })
     }
 
-    /// The work of drafting what is live and synced in `file` now. It holds a frame at a time.
+    /// The work of drafting what is live and synced in `file` now.
     pub fn compaction(&self, file: &LogFile) -> impl FnOnce() -> io::Result<LogFile> + use<> {
         let (place, live_from, end) = (self.clone(), file.live_from.clone(), file.synced_bytes);
-        move || {
-            place.draft_with(|draft| {
-                let (mut frame, mut frame_bytes, mut numbers) = (Vec::new(), 0, 0..);
-                let copy = |writes: Vec<LogWrite>| {
-                    for (write, number) in writes.into_iter().zip(&mut numbers) {
-                        if live_from.get(&group_of(&write)).is_none_or(|&from| number >= from) {
-                            frame_bytes += record_bytes(&write);
-                            frame.push(write);
-                        }
-                        if frame_bytes >= FRAME_BYTES {
-                            draft.append(&std::mem::take(&mut frame))?;
-                            frame_bytes = 0;
-                        }
-                    }
-                    Ok(())
-                };
-                format::read(File::open(place.dir.join(NAME))?, place.owner, Some(end), copy)?;
-                draft.append(&frame)
-            })
-        }
+        move || place.draft_with(|draft| place.copy_live(&live_from, Some(end), draft))
+    }
+
+    fn copy_live(
+        &self,
+        live_from: &BTreeMap<GroupId, u64>,
+        end: Option<u64>,
+        draft: &mut LogFile,
+    ) -> io::Result<()> {
+        let (mut frame, mut frame_bytes, mut numbers) = (Vec::new(), 0, 0..);
+        let copy = |writes: Vec<LogWrite>| {
+            for (write, number) in writes.into_iter().zip(&mut numbers) {
+                if live_from.get(&group_of(&write)).is_none_or(|&from| number >= from) {
+                    frame_bytes += record_bytes(&write);
+                    frame.push(write);
+                }
+                if frame_bytes >= FRAME_BYTES {
+                    draft.append(&std::mem::take(&mut frame))?;
+                    frame_bytes = 0;
+                }
+            }
+            Ok(())
+        };
+        format::read(File::open(self.dir.join(NAME))?, self.owner, end, copy)?;
+        draft.append(&frame)
     }
 
     fn draft_with(&self, fill: impl FnOnce(&mut LogFile) -> io::Result<()>) -> io::Result<LogFile> {
