@@ -49,7 +49,7 @@ writer  = "image"
 save_to = "results"
 RULES
 
-weir up --pipeline "night-$SLURM_JOB_ID.toml" --memory 256MiB
+weir up --pipeline "night-$SLURM_JOB_ID.toml" --memory 256MiB --supervise
 trap 'weir down --discard' EXIT
 
 # One on each host. A rank that fails must not take the others with it.

@@ -633,6 +633,8 @@ pub enum RootOp {
     For(TaskId, Box<RootOp>),
     /// Concerns the ranks of this task.
     Ranks(TaskId, crate::RankOp),
+    /// The lost tasks with these numbers [have not come back](crate::Prospect::MayComeBack) in time.
+    StopAwaiting(Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -42,6 +42,12 @@ pub struct Launch {
     /// Set if `weir work` has started it.
     #[serde(default)]
     pub claim: Option<crate::Claim>,
+    /// Its programs may outlast their node's loss, and then go on as a task that `resumes` it.
+    #[serde(default)]
+    pub may_come_back: bool,
+    /// The number of the lost attempt whose programs it goes on with.
+    #[serde(default)]
+    pub resumes: Option<u64>,
 }
 
 /// What a task was given besides its command line.
@@ -243,6 +249,8 @@ pub enum Prospect {
     MaybeRetried,
     /// The operator has said that no retry will come.
     WrittenOff,
+    /// It has just been lost, and [may come back](Launch::may_come_back). Till then it does not end its step.
+    MayComeBack,
 }
 
 impl Launch {
@@ -269,7 +277,7 @@ impl Launch {
             command.clear();
         }
         let setting = Setting::default();
-        Self { key, family, id, rank, command, dir, waits_for_retries: false, claim: None, setting }
+        Self { key, family, id, rank, command, dir, setting, ..Self::default() }
     }
 
     /// Tasks of one step that have the same name are one task: its id, or else its command line,

@@ -19,6 +19,7 @@ use crate::handles::handle::{Handle, Sharing};
 use crate::handles::listing::Listing;
 use crate::handles::table::Table;
 use crate::ids::table::Inodes;
+use crate::kept::Kept;
 use crate::processes::callers::Callers;
 use crate::processes::lost_holders::LostHolders;
 use crate::shared_memory::board::Polled;
@@ -36,6 +37,7 @@ pub(crate) struct Fs {
     pub runtime: tokio::runtime::Handle,
     pub eager: Eager,
     pub callers: Arc<Callers>,
+    pub kept: Arc<Kept>,
     pub inodes: Inodes,
     pub handles: Table<Handle>,
     /// How many of them are only for reading.
@@ -76,10 +78,10 @@ pub(crate) struct Fs {
 }
 
 impl Fs {
-    pub fn new(node: Node, mountpoint: &Path) -> std::io::Result<Arc<Self>> {
+    pub fn new(node: Node, mountpoint: &Path, kept: Arc<Kept>) -> std::io::Result<Arc<Self>> {
         let runtime = tokio::runtime::Handle::current();
         let (eager, events) = (Eager::new(runtime.clone()), Arc::default());
-        let inodes = Inodes::new();
+        let inodes = Inodes::new(kept.clone());
         Ok(Arc::new(Self {
             stocker: node.new_thread("shelves")?,
             settle_elsewhere: OnceLock::new(),
@@ -93,9 +95,9 @@ impl Fs {
             sharing: Sharing::default(),
             callers: Arc::new(Callers::new(mountpoint)),
             inodes,
-            handles: Table::default(),
+            handles: Table::after(kept.first_number()),
             reading_handles: 0.into(),
-            listings: Table::default(),
+            listings: Table::after(kept.first_number()),
 
             waiters: Arc::default(),
             resumed: Default::default(),
@@ -112,6 +114,7 @@ impl Fs {
             polled: Arc::default(),
             shelves: Arc::default(),
             mountpoint: mountpoint.into(),
+            kept,
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),

@@ -16,6 +16,7 @@
 //! | `processes`, `tasks` | Who is calling |
 //! | `files` | A file through its renames, with its locks |
 //! | `waits` | The requests that are waiting |
+//! | `kept` | What outlives a server, for the next one on the same mount |
 //! | `error`, `eager`, `weak_collections` | Small things that stand alone |
 
 mod calls;
@@ -28,6 +29,7 @@ mod fuse;
 mod growing;
 mod handles;
 mod ids;
+mod kept;
 mod library;
 mod processes;
 mod shared_memory;
@@ -44,6 +46,7 @@ pub use commands::running::{Attempting, HeldBy, RunningTask};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::night_record::FileEvent;
+pub use kept::Kept;
 pub use library::shelf::holder::{HOLD_FILES, hold_files};
 pub use tasks::task::TaskReport;
 pub use waits::waiters::{Awaited, Wait};

@@ -36,6 +36,16 @@ impl Cluster {
         wait_until("killed servers to end", || servers.iter().all(Server::has_ended));
     }
 
+    /// Waits until a supervisor has started another server for a node that was killed, and that is up.
+    #[track_caller]
+    pub fn wait_back(&self, node: usize) {
+        let is_back = |status: &Status| {
+            let runs = |pid| !Server::new(pid).has_ended();
+            status.nodes[node].state == "up" && status.nodes[node].pid.is_some_and(runs)
+        };
+        self.learn_pids(&self.wait_status("a server to be back", is_back).nodes);
+    }
+
     /// Returns once the server has stopped. Its threads run on until one of them takes the signal.
     #[track_caller]
     pub fn pause(&self, node: usize) {

@@ -12,28 +12,37 @@ use weir_net::{Cluster, NodeSpec};
 use crate::{private, record_files, text};
 
 const FILE_NAME: &str = "lock";
+/// Its lock is held by the process that is to start the next server: a supervisor, or one that restarts itself.
+const KEEPER_NAME: &str = "keeper";
 /// The last [sentence](crate::sentence) that was served here.
 pub const SERVED_NAME: &str = "discarded";
 /// When its server last became a member.
 pub const JOINED_NAME: &str = "joined";
 
 /// Held until it is dropped or the process ends.
-pub struct Lock {
-    _file: File,
-}
+pub type Lock = File;
 
 /// Makes `data_dir`, for its owner only, and locks it.
 pub fn lock(data_dir: &Path) -> Result<Lock> {
+    lock_file(data_dir, FILE_NAME)
+}
+
+/// Says that a server is to come whenever there is none.
+pub fn lock_as_keeper(data_dir: &Path) -> Result<Lock> {
+    lock_file(data_dir, KEEPER_NAME)
+}
+
+fn lock_file(data_dir: &Path, name: &str) -> Result<Lock> {
     let shown = text::path(data_dir);
     let open = || {
         private::make(data_dir)?;
-        anyhow::Ok(File::create(data_dir.join(FILE_NAME))?)
+        anyhow::Ok(File::create(data_dir.join(name))?)
     };
     let file = open().with_context(|| format!("cannot use {shown} as the node's data_dir"))?;
     let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) else {
-        return Ok(Lock { _file: file });
+        return Ok(file);
     };
-    match holder(data_dir) {
+    match lock_on(data_dir, name).and_then(|lock| lock.pid) {
         Some(pid) => bail!("this node already runs, as process {pid}"),
         None => bail!("cannot lock {shown}: {error}; a data_dir belongs on a local disk"),
     }
@@ -41,16 +50,30 @@ pub fn lock(data_dir: &Path) -> Result<Lock> {
 
 /// The process that holds the lock. The holder itself must not ask: closing the file would unlock it.
 pub fn holder(data_dir: &Path) -> Option<Pid> {
-    lock_on(data_dir)?.pid
+    lock_on(data_dir, FILE_NAME)?.pid
+}
+
+/// The same for [`lock_as_keeper`].
+pub fn keeper(data_dir: &Path) -> Option<Pid> {
+    lock_on(data_dir, KEEPER_NAME)?.pid
+}
+
+pub fn has_keeper(data_dir: &Path) -> bool {
+    lock_on(data_dir, KEEPER_NAME).is_some()
+}
+
+/// Whether a server runs here, or is about to again.
+pub fn is_in_use(data_dir: &Path) -> bool {
+    holder(data_dir).or_else(|| keeper(data_dir)).is_some()
 }
 
 /// Also from a container, in which the holder has no id.
 pub fn is_held(data_dir: &Path) -> bool {
-    lock_on(data_dir).is_some()
+    lock_on(data_dir, FILE_NAME).is_some()
 }
 
-fn lock_on(data_dir: &Path) -> Option<Flock> {
-    let file = File::open(data_dir.join(FILE_NAME)).ok()?;
+fn lock_on(data_dir: &Path, name: &str) -> Option<Flock> {
+    let file = File::open(data_dir.join(name)).ok()?;
     fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()?
 }
 
@@ -79,6 +102,7 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
         crate::task::sight::SOCKET_NAME,
         SERVED_NAME,
         JOINED_NAME,
+        KEEPER_NAME,
         FILE_NAME,
     ] {
         let _ = std::fs::remove_file(data_dir.join(name));

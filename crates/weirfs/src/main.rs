@@ -8,6 +8,7 @@ macro_rules! eprintln {
 
 mod admin;
 mod catch_up;
+mod comeback;
 mod commands;
 mod data_dir;
 mod folder;
@@ -34,8 +35,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
 use commands::{
-    accept, check, doctor, down, init, ls, manual, members, progress, report, retries, rm, run,
-    salvage, status, steer, tasks, top, up, wait, why, work,
+    accept, check, doctor, down, init, ls, manual, members, progress, report, restart, retries, rm,
+    run, salvage, status, steer, tasks, top, up, wait, why, work,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -118,6 +119,8 @@ enum Command {
     Add(members::AddArgs),
     /// Move a node's files to the others, and take it out
     Drain(members::DrainArgs),
+    /// Restart servers with the installed program, one at a time, while workers carry on
+    Restart(restart::Args),
     /// Check this host and its peers, and say how to fix what is wrong
     Doctor(doctor::Args),
     /// Measure weir on this host
@@ -165,7 +168,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Run(args) => return run::run(dir, args),
         Command::Work(args) => return work::run(dir, args),
         Command::WillRead(args) => run::will_read(dir, args),
-        Command::Node(args) => server::run(dir, args),
+        Command::Node(args) => return server::run(dir, args),
         Command::Demo(args) => weir_bench::demo(args, &std::env::current_exe()?),
         Command::Bench(args) => weir_bench::bench(args, &std::env::current_exe()?),
         Command::Up(args) => client(up::run(dir, args)),
@@ -193,6 +196,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Init(args) => client(async { init::run(dir, args) }),
         Command::Add(args) => client(members::add(dir, args)),
         Command::Drain(args) => client(members::drain(dir, args)),
+        Command::Restart(args) => client(restart::run(dir, args)),
         Command::Doctor(args) => client(doctor::run(dir, args)),
         Command::Completions(args) => client(async { manual::completions(args, Cli::command()) }),
         Command::HoldFiles { folder } => Ok(weir_mount::hold_files(&folder)?),
@@ -209,7 +213,7 @@ fn check_job(dir: &Path, command: &Command) -> Result<()> {
     match command {
         Down(_) | Rm(_) | Reset(_) => refuse_other_runs(dir),
         Run(_) | Work(_) | Apply(_) | Expect(_) | Finish(_) | Cancel(_) | WriteOff(_)
-        | Accept(_) | Salvage(_) | Add(_) | Drain(_) => refuse_other_jobs(dir),
+        | Accept(_) | Salvage(_) | Add(_) | Drain(_) | Restart(_) => refuse_other_jobs(dir),
         _ => Ok(()),
     }
 }

@@ -93,6 +93,11 @@ fn the_page_on_ranks_works() {
 }
 
 #[test]
+fn the_recipe_for_restarts_works() {
+    follow(&read("docs/restarts.md"));
+}
+
+#[test]
 fn the_recipe_for_dask_works() {
     follow_recipe("Dask");
 }

@@ -26,6 +26,8 @@ pub(crate) struct Leases {
     pub(super) members: BTreeMap<NodeId, Watched>,
     pub(super) ticked_at: Duration,
     joined_at: Duration,
+    /// Since when this leader has awaited each task that may come back, and when it last looked for those.
+    pub(super) awaited: (BTreeMap<u64, Duration>, Duration),
 }
 
 pub(super) struct Watched {
@@ -46,6 +48,7 @@ impl Leases {
             members: BTreeMap::new(),
             ticked_at: out.now,
             joined_at: out.now,
+            awaited: Default::default(),
         };
         leases.follow(root, out.now.saturating_sub(config.timeout.mul_f64(ELECTION_SHARE)), out);
         // Calling each member shows which have crashed, the last leader among them.

@@ -104,6 +104,8 @@ impl Root {
                 return Err(Refusal::Changed);
             }
             RootOp::StartTask { task, step, launch } => {
+                let pipeline = &self.roster.rules.pipeline;
+                launch.iter().try_for_each(|it| self.steps.check_comeback(&step, it, pipeline))?;
                 let had_success =
                     launch.as_ref().is_some_and(|it| self.steps.had_success(&step, it));
                 let each = launch.as_ref().and_then(|it| self.queues.pattern_of(&step, it));
@@ -183,6 +185,7 @@ impl Root {
                 return Ok(outcome);
             }
             RootOp::EndTask { task, succeeded, mut ending } => {
+                self.steps.bar_comeback(task);
                 if let Some(cause) = self.roster.fenced.get(&task) {
                     if succeeded {
                         return Err(Refusal::Invalid(cause.to_string()));
@@ -245,6 +248,11 @@ impl Root {
             }
             RootOp::Reset { steps } => self.reset(&steps, output),
             RootOp::Fed(task) => self.steps.note_fed(task),
+            RootOp::StopAwaiting(numbers) => self
+                .steps
+                .stop_awaiting(&numbers)
+                .into_iter()
+                .for_each(|it| self.publish_step(it, output)),
             RootOp::WriteOff { tasks } => self.steps.write_off(tasks),
             RootOp::Drain { node } => self.drain(node, output)?,
             RootOp::Remove { node } => {
@@ -308,6 +316,7 @@ impl Root {
 
     fn fence(&mut self, task: TaskId, cause: Arc<str>, output: &mut Output) {
         if self.steps.is_running(task) && !self.roster.fenced.contains_key(&task) {
+            self.steps.bar_comeback(task);
             self.change(Change::Fenced(task, Some(cause)), output);
         }
     }

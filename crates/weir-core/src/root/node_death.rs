@@ -9,6 +9,9 @@ use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::{Config, GroupId, Membership, NodeId, Request, RootOp, TICK};
 
+/// For how long a lost task that may come back keeps its step from ending.
+const AWAITED_FOR: Duration = Duration::from_secs(30);
+
 impl Leases {
     pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) -> Option<Request> {
         let watched = self
@@ -26,6 +29,7 @@ impl Leases {
         if root.steps.are_too_many(&root.roster.rules.pipeline) {
             requests.push(Request::Root(RootOp::ForgetIdleSteps));
         }
+        requests.extend(self.stop_awaiting(root, out));
         for (&node, watched) in &mut self.members {
             watched.heard_at = (watched.heard_at + held_up).min(out.now);
             let silence = out.since(watched.heard_at);
@@ -38,6 +42,16 @@ impl Leases {
             }
         }
         requests
+    }
+
+    fn stop_awaiting(&mut self, root: &Root, out: &mut Outbox) -> Option<Request> {
+        let (awaited, looked_at) = &mut self.awaited;
+        out.every(TICK * 10, looked_at).then_some(())?;
+        let since = |number| (number, awaited.get(&number).copied().unwrap_or(out.now));
+        *awaited = root.steps.awaited().map(since).collect();
+        let late = awaited.iter().filter(|&(_, &since)| out.since(since) >= AWAITED_FOR);
+        let late = Vec::from_iter(late.map(|(&number, _)| number));
+        (!late.is_empty()).then_some(Request::Root(RootOp::StopAwaiting(late)))
     }
 }
 

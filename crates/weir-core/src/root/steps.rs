@@ -3,6 +3,7 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod comebacks;
 mod index;
 mod invariants;
 mod legacy;
@@ -233,7 +234,9 @@ impl Steps {
             let has_peers = launch.id.is_none()
                 && self.edition < BY_NAME
                 && (has_peers || follows_a_peer || others.any(|other| other.is_like(&launch)));
-            let (step, node, prospect) = (name.clone(), task.node.node(), Prospect::Awaited);
+            let prospect =
+                if launch.may_come_back { Prospect::MayComeBack } else { Prospect::Awaited };
+            let (step, node) = (name.clone(), task.node.node());
             self.record(FailedTask {
                 step,
                 number,
@@ -476,7 +479,9 @@ impl Step {
         let except = |prospect| failures.clone().filter(move |failed| failed.prospect != prospect);
         let is_troubled = || except(Prospect::WrittenOff).next().is_some();
         let counted = self.succeeded + self.unlisted + self.overflow.distinct();
-        let ended = || counted + except(Prospect::MaybeRetried).count() as u64;
+        let gone =
+            || except(Prospect::MaybeRetried).filter(|it| it.prospect != Prospect::MayComeBack);
+        let ended = || counted + gone().count() as u64;
         let may_have_ended =
             || (ended() + self.overflow.unsure()).max(self.succeeded + self.doubtful);
         match (self.finished, tasks) {

@@ -221,7 +221,8 @@ pub(crate) fn guard(
     path: Name,
     taken: Arc<NodeLock>,
 ) -> Result<Arc<Claim>> {
-    let _mark = Arc::new(mark_holders(call, holder).map_err(|why| why.at(&path))?);
+    let _mark = mark_holders(call, holder).map_err(|why| why.at(&path))?;
+    let _mark = Arc::new((_mark, holder.task.ticket().map(|it| it.hinder())));
     let (task, at, lost) = (holder.task.clone(), path.clone(), taken.lost());
     let _watch = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
         lost.await;

@@ -50,6 +50,8 @@ impl Mount {
     pub fn admit_branch(&self, number: u64) -> Option<Kinship> {
         let head = self.head(number)?;
         let (run, work) = (head.run.as_ref().filter(|it| it.kin.let_in())?, head.work());
+        // Its ranks would be lost unseen.
+        head.ticket().inspect(|ticket| ticket.void());
         let launch = Launch {
             id: run.id.clone(),
             command: run.command.clone(),

@@ -3,6 +3,7 @@
 pub mod attempt;
 mod blocked;
 pub mod branch;
+mod comeback;
 mod ending;
 mod fence;
 mod for_task;

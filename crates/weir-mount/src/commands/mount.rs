@@ -19,6 +19,7 @@ use crate::fuse::pruning::Pruning;
 use crate::fuse::session::{self, Options};
 use crate::growing::night_record::FileEvent;
 use crate::growing::room::{self, Refusals};
+use crate::kept::Kept;
 use crate::waits::waiters::{Awaited, Wait};
 
 /// What one step's programs have moved through this mount.
@@ -42,9 +43,16 @@ pub struct Mount {
 
 impl Mount {
     /// Must be called inside the node's runtime. Calls wait until the node is serving. It is
-    /// mounted `at` one path, from which the caller may move it to `mountpoint`.
-    pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
-        let fs = Fs::new(node, mountpoint)?;
+    /// mounted `at` one path, from which the caller may move it to `mountpoint`, unless one has been `kept`.
+    pub fn start(
+        node: Node,
+        at: &Path,
+        mountpoint: &Path,
+        kept: Arc<Kept>,
+        options: Options,
+    ) -> io::Result<Mount> {
+        let fs = Fs::new(node, mountpoint, kept)?;
+        super::comeback::expect_all(&fs);
         fs.node.observe(fs.polled.clone());
         fs.node.observe(fs.shelves.clone());
         let rings = Arc::default();
@@ -55,6 +63,10 @@ impl Mount {
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));
         Ok(Mount { fs, refusals, rings, _pruning: pruning, _session: session })
+    }
+
+    pub fn kept(&self) -> &Arc<Kept> {
+        &self.fs.kept
     }
 
     /// Returns once the mount has been unmounted or aborted, by anyone.
@@ -69,6 +81,21 @@ impl Mount {
             self.fs.callers.process(child);
         }
         Task::begin(self.fs.clone(), step, launch, pid).await
+    }
+
+    /// Begins the task of `pid` again, around its programs. It had [`Launch::may_come_back`].
+    pub async fn resume_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
+        let callers = &self.fs.callers;
+        let unfit = "it had failed, held a lock, or read what may be incomplete";
+        let attempt = callers.comebacks.expected(pid).ok_or(Refusal::Invalid(unfit.into()))?;
+        for child in weir_process::unwinding::children(pid) {
+            // Those that are no part of the task must be known first. Its own are known again later.
+            callers.process(child);
+        }
+        let launch = Launch { resumes: Some(attempt), ..launch };
+        let task = Task::begin(self.fs.clone(), step, launch, pid).await;
+        callers.comebacks.give_up(pid, attempt);
+        task
     }
 
     /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.

@@ -13,6 +13,7 @@ pub(super) async fn restore(fs: &Fs, state: &TaskState, step: &str) -> Result<()
 
 /// For a command that has exited 0. Fails its task if a file with a rule is as an earlier attempt left it.
 pub(super) async fn check_mended(fs: &Fs, state: &TaskState, step: &str) {
+    Box::pin(super::comeback::check_whole(fs, state, step)).await;
     let Some(earlier) = state.earlier() else { return };
     match earlier.left_failed(&fs.node, step).await {
         Ok(None) => {}

@@ -15,7 +15,7 @@ use crate::calls::caller::handed_marks;
 use crate::commands::ending::End;
 use crate::commands::parts::{Parts, TaskEnd};
 use crate::commands::redirected::{count_input, printed_in_mount};
-use crate::commands::{fence, retry, share};
+use crate::commands::{comeback, fence, retry, share};
 use crate::fs::Fs;
 use crate::tasks::run::Run;
 use crate::tasks::task::{TaskReport, TaskState};
@@ -60,12 +60,13 @@ impl Task {
             fs.callers.totals(&step),
             true,
         );
+        comeback::prepare(&fs, &state, &launch, pid);
         handed_marks::follow_pipe(&fs, &state, pid);
         Box::pin(handed_marks::inherit(&fs, &state, pid)).await;
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         handed_marks::take_over(&fs, &state, pid);
-        let tag = fs.callers.remnants.tag(pid);
+        let tag = state.resumed_tag.get().copied().unwrap_or_else(|| fs.callers.remnants.tag(pid));
         let (printed, (is_logged, feeding)) = (printed_in_mount(&fs, &launch), Default::default());
         let life = Life::new(match (state.work(), &launch.id) {
             (Some(_), _) => Breed::Attempt,
@@ -87,6 +88,7 @@ impl Task {
             return Err(refusal);
         }
         task.parts.run.has_programs.store(true, Relaxed);
+        task.parts.admit_programs();
         Ok(task)
     }
 
@@ -99,6 +101,10 @@ impl Task {
         let Parts { fs, state, run, printed, .. } = &*self.parts;
         match duty {
             Duty::OutlastEarlier => fs.node.await_earlier(&self.started).await.map(|()| None),
+            // It is no repeat: nothing is taken back.
+            _ if launch.resumes.is_some() => {
+                fs.node.await_earlier(&self.started).await.map(|()| None)
+            }
             Duty::KeepInputs if let Err(refusal) = share::obtain(&self.parts).await => {
                 Ok(Some((Upshot::Failed, refusal)))
             }
@@ -177,6 +183,15 @@ impl Task {
         self.parts.run.stopped.wait().await.clone()
     }
 
+    pub fn may_come_back(&self) -> bool {
+        self.parts.state.ticket().is_some()
+    }
+
+    /// Returns once it has been lost with its node, if it can then be [resumed](crate::Mount::resume_task).
+    pub async fn is_to_come_back(&self) {
+        self.parts.is_to_come_back().await
+    }
+
     /// Logs that its standard input has been written to.
     pub fn log_fed(&self) {
         let Ok(held) = self.parts.feeding.clone().try_lock_owned() else { return };
@@ -236,6 +251,8 @@ impl Drop for Task {
         let Parts { fs, state, pid, .. } = &*self.parts;
         fs.callers.tasks.remove_if(pid, |_, other| Arc::ptr_eq(other, state));
         state.gatherer().inspect(|gatherer| gatherer.stop());
+        fs.callers.comebacks.forget(*pid, self.parts.run.task);
+        state.ticket().inspect(|ticket| ticket.void());
         state.conclude(|| Some("lost its `weir run`".into()));
         fs.runtime.spawn(fs.growing_files.clone().end_resting(state.clone()));
         let (node, state) = (fs.node.clone(), state.clone());

@@ -47,7 +47,7 @@ impl Edge {
     }
 }
 
-/// Runs `$body` with `$call` bound to the request.
+/// Runs `$body` with `$call` bound to the request. One that a program's use of a path can begin with is `by name`, as all `in turn` are.
 macro_rules! serve {
     ($edge:ident, $request:ident, |$call:pat_param| $body:expr) => {{
         let _turn = $edge.turn($request, 0);
@@ -55,8 +55,17 @@ macro_rules! serve {
     }};
     ($edge:ident, $request:ident, in turn |$call:pat_param| $body:expr) => {{
         let _turn = $edge.turn($request, 0);
-        $edge.run_in_turn($edge.call($request), serve!(|$call| $body))
+        $edge.run_in_turn($edge.call($request), serve!(by name |$call| $body))
     }};
+    ($edge:ident, $request:ident, by name |$call:pat_param| $body:expr) => {{
+        let _turn = $edge.turn($request, 0);
+        $edge.run(serve!(by name |$call| $body)($edge.call($request)))
+    }};
+    (by name |$call:pat_param| $body:expr) => {
+        move |call| async move {
+            serve!(|$call| $body)($crate::calls::caller::comeback::rejoin(call).await).await
+        }
+    };
     (|$call:pat_param| $body:expr) => {
         move |call| async move {
             $crate::calls::caller::stale::check(&call).await;

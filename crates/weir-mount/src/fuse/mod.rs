@@ -7,5 +7,6 @@ pub mod pruning;
 pub mod read_write;
 pub mod replies;
 pub mod requests;
+mod resumption;
 pub mod session;
 pub mod turns;

@@ -37,7 +37,7 @@ impl Edge {
     ) {
         // The page cache is filled by one request after another, so a thread lingers for those too.
         let _turn = self.turn(request, if read.for_cache { 0 } else { read.len });
-        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::ENOTCONN) };
         let tid = request.pid();
         if let Some(reader) = handle.file.reader() {
             read.is_probe = read.len == 1 && reader.ring_slot.is_filling();
@@ -132,7 +132,7 @@ impl Edge {
         reply: ReplyWrite,
     ) {
         let _turn = self.turn(request, bytes.len());
-        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::ENOTCONN) };
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.
         let appends = !from_cache && Access(flags.0).appends();

@@ -61,6 +61,8 @@ impl Filesystem for Edge {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let maps = config.capabilities().contains(fuser::InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         self.fs.maps_direct_files.store(maps, Relaxed);
+        let (minor_version, capabilities) = (config.kernel_abi().1, config.capabilities().bits());
+        self.fs.kept.note_offer(crate::kept::Offer { minor_version, capabilities });
         negotiate(config, self.fs.node.usage().memory_cap_bytes)
     }
 
@@ -273,7 +275,7 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::ENOTCONN) };
         match mode.bits() {
             0 => serve!(self, request, |call| {
                 replies::done(&call, reply, bytes::fallocate(&call, &handle, offset.saturating_add(len)).await);
@@ -286,7 +288,7 @@ impl Filesystem for Edge {
     fn flush(
         &self, request: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty,
     ) {
-        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::ENOTCONN) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
             handle.write_handle.get().inspect(|it| it.growing.check_covers_freed());
@@ -301,7 +303,7 @@ impl Filesystem for Edge {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
-        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::ENOTCONN) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
             replies::done(&call, reply, close::fsync(&call, &handle).await);
@@ -318,7 +320,7 @@ impl Filesystem for Edge {
     }
 
     fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        serve!(self, request, |call| {
+        serve!(self, request, by name |call| {
             replies::answer(&call, reply, stale::noted(&call, ino.0, shelf::opendir(&call, ino.0).await).await, |reply, handle| {
                 directory_locks::note_open(&call, ino.0, handle, flags.0);
                 reply.opened(FileHandle(handle), FopenFlags::empty());

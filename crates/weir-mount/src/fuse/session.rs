@@ -20,6 +20,7 @@ pub struct Options {
     pub threads: usize,
 }
 
+/// It serves the [kept](crate::Kept) mount if there is one, and otherwise mounts `path`.
 pub(crate) fn mount(
     fs: Arc<Fs>,
     rings: Arc<Rings>,
@@ -37,7 +38,11 @@ pub(crate) fn mount(
     config.clone_fd = true;
     let turns = Arc::new(Turns::new(options.threads.max(1)));
     let edge = Edge { fs: fs.clone(), turns: turns.clone(), backlog: Arc::default(), rings };
-    let session = Session::new(edge, path, &config)?;
+    let session = match fs.kept.descriptors() {
+        Some([_, device]) => super::resumption::resume(edge, device, config)?,
+        None => Session::new(edge, path, &config)?,
+    };
+    fs.kept.hold(session.as_fd())?;
     drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
     drop(fs.kernel.set(session.notifier()));
     session.spawn()

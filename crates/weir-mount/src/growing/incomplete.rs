@@ -58,7 +58,7 @@ impl GrowingFiles {
             if tasks.is_empty() {
                 break;
             }
-            tasks.iter().for_each(|task| _ = Mark::add(&mut task.gaps.mark.lock(), mark));
+            tasks.iter().for_each(|task| task.gaps.add(mark));
             for task in std::mem::take(&mut tasks) {
                 if let Some(piped) = task.piped.get() {
                     tasks.extend(Box::pin(piped.tasks()).await);
@@ -120,7 +120,7 @@ impl GrowingFiles {
 
     fn start_following(self: &Arc<Self>, task: &Arc<TaskState>, place: &Place, id: GenId) {
         let mut followed = task.gaps.followed.lock();
-        if !followed.insert(id) {
+        if followed.insert(id, task.ticket().map(|it| it.hinder())).is_some() {
             return;
         }
         if self.node.incarnation() != Some(id.home) {
@@ -211,7 +211,7 @@ async fn catch_up(node: &Node, task: &TaskState) -> Result<(), Refusal> {
     let mut answers =
         stream::iter(followed).map(|id| ask(node, id)).buffer_unordered(ASKED_AT_ONCE);
     while let Some((mark, _)) = answers.try_next().await? {
-        mark.inspect(|mark| _ = Mark::add(&mut gaps.mark.lock(), mark));
+        mark.inspect(|mark| gaps.add(mark));
     }
     *asked_at = Some(began);
     Ok(())
@@ -235,7 +235,7 @@ impl GrowingFile {
         table.start_following(task, &self.named.place(), self.id);
         let logged = self.state.borrow().logged_mark.clone();
         let mark = merged([logged, table.node.marks().get(self.id)]);
-        mark.inspect(|mark| _ = Mark::add(&mut task.gaps.mark.lock(), mark));
+        mark.inspect(|mark| task.gaps.add(mark));
     }
 
     /// With those that write through a descriptor which they were handed.

@@ -14,21 +14,23 @@ pub(crate) struct Table<T> {
     next: AtomicU64,
 }
 
-impl<T> Default for Table<T> {
-    fn default() -> Self {
-        Self { open: DashMap::new(), next: 1.into() }
-    }
-}
-
 impl<T> Table<T> {
+    pub fn after(number: u64) -> Self {
+        Self { open: DashMap::new(), next: (number + 1).into() }
+    }
+
     pub fn insert(&self, value: Arc<T>) -> u64 {
         let number = self.next.fetch_add(1, Relaxed);
         self.open.insert(number, value);
         number
     }
 
+    /// A number that is not known is from an earlier server.
     pub fn get(&self, number: u64) -> Result<Arc<T>> {
-        self.open.get(&number).map(|value| value.clone()).ok_or_else(|| Error::plain(libc::EBADF))
+        self.open
+            .get(&number)
+            .map(|value| value.clone())
+            .ok_or_else(|| Error::plain(libc::ENOTCONN))
     }
 
     pub fn matching(&self, suits: impl Fn(&T) -> bool) -> Vec<Arc<T>> {

@@ -12,6 +12,7 @@ use weir_node::awaiting::Place;
 use crate::error::{Error, Result};
 use crate::files::named::{Named, NamedFile};
 use crate::ids::inode::{Dir, Inode, Key, ROOT};
+use crate::kept::Kept;
 use crate::weak_collections::WeakMap;
 
 /// An id is stale once this many others have been made since its last lookup.
@@ -36,6 +37,7 @@ pub(crate) struct Inodes {
     pub named: Arc<WeakMap<Named>>,
     next: AtomicU64,
     sweep_is_due: Notify,
+    kept: Arc<Kept>,
 }
 
 pub(crate) struct Pinned<'a> {
@@ -51,7 +53,7 @@ impl Drop for Pinned<'_> {
 }
 
 impl Inodes {
-    pub fn new() -> Self {
+    pub fn new(kept: Arc<Kept>) -> Self {
         let root = Dir {
             id: DirId::ROOT,
             named: None,
@@ -67,7 +69,8 @@ impl Inodes {
             slots,
             keys: DashMap::new(),
             named: Arc::default(),
-            next: FIRST_ID.into(),
+            next: (FIRST_ID + kept.first_number()).into(),
+            kept,
             sweep_is_due: Notify::new(),
         }
     }
@@ -89,7 +92,9 @@ impl Inodes {
         }
         let (made_at, inode) = (self.next.fetch_add(1, Relaxed), Arc::new(make()));
         let own = inode.committed().map(|named| self.slots.entry(named.inode));
-        let place = own.filter(|place| matches!(place, dashmap::Entry::Vacant(_)));
+        let place = own.filter(|place| {
+            matches!(place, dashmap::Entry::Vacant(_)) && self.kept.take_inode(*place.key())
+        });
         let slot = Slot { inode, lookups: 1, looked_up_at: made_at, made_at, key };
         let id = *place.unwrap_or_else(|| self.slots.entry(made_at)).insert(slot).key();
         if made_at.is_multiple_of(SWEEP_EVERY_IDS) {
@@ -184,6 +189,9 @@ impl Inodes {
             slot.lookups == 0
         });
         if let Some((_, slot)) = unused {
+            if id != slot.made_at {
+                self.kept.release_inode(id);
+            }
             self.drop_key(slot.key, id);
         }
     }
@@ -213,7 +221,7 @@ mod tests {
 
     #[test]
     fn a_pinned_id_outlasts_the_kernels_lookups() {
-        let inodes = Inodes::new();
+        let inodes = Inodes::new(Kept::new(false).unwrap());
         let stat = OnStat::Missing;
         let make = || Inode::Placeholder(Placeholder { path: "a".into(), is_dir: false, stat });
         let id = inodes.look_up(None, make);
@@ -227,7 +235,7 @@ mod tests {
 
     #[test]
     fn only_ids_that_were_not_looked_up_lately_are_stale() {
-        let inodes = Inodes::new();
+        let inodes = Inodes::new(Kept::new(false).unwrap());
         let look_up = |number| {
             let stat = OnStat::Missing;
             let make = || Inode::Placeholder(Placeholder { path: "a".into(), is_dir: false, stat });

@@ -8,6 +8,7 @@ use dashmap::DashMap;
 use weir_process::life::Life;
 use weir_process::remnants::Remnants;
 
+use crate::processes::comebacks::Comebacks;
 use crate::processes::mkdirs::Rivals;
 use crate::processes::process::{Bar, ENDED_UNSEEN, Process};
 use crate::tasks::task::TaskState;
@@ -27,14 +28,23 @@ pub(crate) struct Callers {
     /// By step. Processes outside `weir run` count under the empty name.
     pub totals: DashMap<Arc<str>, Arc<Totals>>,
     pub remnants: Remnants,
+    pub comebacks: Arc<Comebacks>,
     /// By a hash of the place where they are about to make a directory.
     pub rivals: WeakMap<Rivals>,
 }
 
 impl Callers {
     pub fn new(mountpoint: &Path) -> Self {
-        let (threads, stranger, tasks, totals, rivals) = Default::default();
-        Self { threads, stranger, tasks, totals, rivals, remnants: Remnants::new(mountpoint) }
+        let (threads, stranger, tasks, totals, rivals, comebacks) = Default::default();
+        Self {
+            threads,
+            stranger,
+            tasks,
+            totals,
+            rivals,
+            comebacks,
+            remnants: Remnants::new(mountpoint),
+        }
     }
 
     pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {
@@ -97,6 +107,14 @@ impl Callers {
         outsiders.map(|process| process.clone()).collect()
     }
 
+    /// Has those that are left of lost tasks looked at afresh, since one of those has come back.
+    pub fn forget_lost(&self) {
+        let is_lost = |it: &Process| it.task.ticket().is_some() && it.task.is_over();
+        let all = Vec::from_iter(self.threads.iter().map(|it| (*it.key(), it.clone())));
+        let lost = all.iter().filter(|(_, it)| matches!(it.bar, Some(Bar::Remnant)) || is_lost(it));
+        lost.for_each(|(tid, process)| self.forget(*tid, process));
+    }
+
     fn forget(&self, tid: u32, process: &Arc<Process>) {
         self.threads.remove_if(&tid, |_, known| Arc::ptr_eq(known, process));
     }
@@ -143,6 +161,11 @@ impl Callers {
     }
 
     fn admit(self: &Arc<Self>, pid: u32, task: Option<Arc<TaskState>>) -> Arc<Process> {
+        // What is left of a task inside one that has come back stays lost.
+        let is_inner = |&tag: &u64| {
+            weir_process::tag::get(pid).ok() != Some(tag) && self.remnants.contains(pid)
+        };
+        let task = task.filter(|task| !task.resumed_tag.get().is_some_and(is_inner));
         let is_lone = task.is_none();
         let is_remnant = is_lone && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
         let process = self.new_process(pid, task, is_remnant.then_some(Bar::Remnant));

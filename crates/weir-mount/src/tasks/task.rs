@@ -19,6 +19,7 @@ use crate::files::gaps::Gaps;
 use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::files::told_sizes::ToldSizes;
+use crate::kept::Ticket;
 use crate::tasks::brought::Brought;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
@@ -88,6 +89,10 @@ pub(crate) struct TaskState {
     pub step: Option<Arc<str>>,
     /// The process id of its `weir run`, if it is a task of another node of this host.
     pub guest: OnceLock<u32>,
+    /// Set if it has come back, to the tag that its programs have had since it first began.
+    pub resumed_tag: OnceLock<u64>,
+    /// The file that it printed into until then.
+    pub lost_output: OnceLock<Name>,
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
@@ -177,6 +182,8 @@ impl TaskState {
             key: NEXT_KEY.fetch_add(1, Relaxed),
             step: run.as_ref().map(|run| run.step.clone()),
             guest: OnceLock::new(),
+            resumed_tag: OnceLock::new(),
+            lost_output: OnceLock::new(),
             rank,
             identity,
             run,
@@ -239,6 +246,11 @@ impl TaskState {
     /// Whether it has ranks, or is made of some.
     pub fn has_kin(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.kin.is_several())
+    }
+
+    /// If it may come back after its node's loss.
+    pub fn ticket(&self) -> Option<&Arc<Ticket>> {
+        self.gaps.ticket.get()
     }
 
     pub fn spared(&self) -> Option<&Spared> {
@@ -318,6 +330,7 @@ impl TaskState {
 
     /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".
     pub fn fail(&self, cause: &str) {
+        self.ticket().inspect(|ticket| ticket.void());
         let mut ledger = self.ledger.lock();
         if self.remembers {
             ledger.failure.get_or_insert_with(|| cause.into());

@@ -133,6 +133,8 @@ pub enum Ask {
     Join(u64),
     /// `()`. That task's time is not to count for so long.
     Excuse(u64, Duration),
+    /// `Option<String>`: what it waits for whenever that changes, and then `None`. It hangs up as it restarts.
+    Restart,
 }
 
 /// How one server is.

@@ -12,6 +12,7 @@ pub mod manual;
 pub mod members;
 pub mod progress;
 pub mod report;
+pub mod restart;
 pub mod retries;
 pub mod rm;
 pub mod run;

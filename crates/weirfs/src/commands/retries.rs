@@ -241,7 +241,7 @@ pub fn not_repeated(step: &str) -> String {
 /// Whether it is still to be run again.
 pub fn is_awaited(task: &FailedTask, overview: &Overview) -> bool {
     match task.prospect {
-        Prospect::Awaited => true,
+        Prospect::Awaited | Prospect::MayComeBack => true,
         Prospect::MaybeRetried => !has_enough(overview, &task.step),
         Prospect::WrittenOff => false,
     }

@@ -1,5 +1,7 @@
 //! `weir run`. It starts no runtime, since every task pays for its start.
 
+mod comeback;
+
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::ops::Range;
@@ -17,7 +19,9 @@ use weir_core::Launch;
 use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
+use crate::comeback::{Gone, dial};
 use crate::last_word;
+use crate::task::dial_now;
 use crate::task::helpers::{Daemons, Helpers};
 use crate::task::last_words::LastWords;
 use crate::task::opening::Opening;
@@ -25,8 +29,8 @@ use crate::task::run_name::RunName;
 use crate::task::runner::Orders;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Fed, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead,
-    launch, preload, setting, sight, to_line,
+    Begin, Ended, Ending, Fed, Notice, Passed, Report, WillRead, launch, preload, setting, sight,
+    to_line,
 };
 use crate::{folder, paths, text};
 
@@ -199,6 +203,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
     launch.setting.launcher.extend(args.as_variables());
     launch.waits_for_retries = args.wait_for_retries;
+    launch.may_come_back = orders.is_none();
     let (server, environment) = (Server::new(node, socket), environment(&cluster, node, &args));
     let mut place = Place {
         args: &args,
@@ -254,14 +259,14 @@ fn run_task(
     let input_position = setting::position_in_callers_list();
     server.may_wait_long =
         launch.id.as_ref().is_some_and(|it| weir_core::Part::parse(it).is_some());
-    let begun: Result<Begun, String> = server.ask(&Begin {
+    let begun = server.begin(Begin {
         step: args.step.clone(),
         launch,
         will_read: will_read.clone(),
         will_read_bytes: args.will_read_bytes.clone(),
         joins: *joins,
+        comes_back: false,
     })?;
-    let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     server.asks_if_fed = begun.asks_if_fed;
     if begun.rings != weir_preload::ring::LEND && !args.no_preload {
         eprintln!("weir: node {} runs another release, so small calls will be slower", node.name);
@@ -320,7 +325,7 @@ fn run_task(
     }
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
         let may_have_succeeded = matches!(ending, Ending::Exited(0)) && error.is::<Unanswered>() && joins.is_none();
-        match may_have_succeeded.then(|| last_word::has_succeeded(cluster, begun.attempt)) {
+        match may_have_succeeded.then(|| last_word::has_succeeded(cluster, server.attempt)) {
             Some(Ok(true)) => return true,
             Some(Err(unknown)) => eprintln!(
                 "weir: {error:#}\nweir: its success may have been logged just before ({unknown:#}); \
@@ -388,13 +393,15 @@ pub(super) fn connect<'c>(
     }
     // Relative paths go through the mount that the caller stands in, so that node comes first.
     let here = cluster.mount_of(&std::env::current_dir().unwrap_or_default());
-    (here.map(|(node, _)| node).into_iter().chain(&cluster.nodes))
-        .find_map(|node| Some((node, dial(node).ok()?)))
+    let nodes = || here.iter().map(|(node, _)| *node).chain(&cluster.nodes);
+    let own = here.iter().find_map(|(node, _)| Some((*node, dial(node).ok()?)));
+    own.or_else(|| nodes().find_map(|node| Some((node, dial_now(node).ok()?))))
+        .or_else(|| nodes().find_map(|node| Some((node, dial(node).ok()?))))
         .context("no node is running on this host; start one with `weir up`")
 }
 
-fn dial(node: &NodeSpec) -> std::io::Result<UnixStream> {
-    UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME))
+fn unanswered(error: anyhow::Error) -> anyhow::Error {
+    anyhow!("{error:#}; `weir status` shows whether it is down, or of an earlier release")
 }
 
 /// The server has been told of the command's end, and has not said what came of it.
@@ -403,7 +410,13 @@ fn dial(node: &NodeSpec) -> std::io::Result<UnixStream> {
 struct Unanswered;
 
 struct Server<'n> {
-    name: &'n str,
+    node: &'n NodeSpec,
+    /// The number of the task's attempt.
+    attempt: u64,
+    /// What to tell the next server, if this one hangs up while the command runs.
+    comeback: Option<Begin>,
+    /// That has been sent, and its answer is the next line.
+    is_coming_back: bool,
     socket: BufReader<UnixStream>,
     /// What has come of its next line.
     line: Vec<u8>,
@@ -443,14 +456,17 @@ impl Attendant for Server<'_> {
             self.line.extend(part);
             self.show_notice();
         }
-        !bytes.is_empty()
+        !bytes.is_empty() || self.come_back()
     }
 }
 
 impl<'n> Server<'n> {
     fn new(node: &'n NodeSpec, socket: UnixStream) -> Self {
         Self {
-            name: &node.name,
+            node,
+            attempt: 0,
+            comeback: None,
+            is_coming_back: false,
             socket: BufReader::new(socket),
             line: Vec::new(),
             has_said_stop: false,
@@ -468,6 +484,12 @@ impl<'n> Server<'n> {
     /// Takes the line that has come, if it is a whole notice.
     fn show_notice(&mut self) -> bool {
         let line = self.line.strip_suffix(b"\n").unwrap_or_default();
+        if self.is_coming_back
+            && let Ok(begun) = serde_json::from_slice(line)
+        {
+            self.has_come_back(begun);
+            return true;
+        }
         let Ok(Notice { notice, stops }) = serde_json::from_slice(line) else { return false };
         self.has_said_stop |= stops;
         // The command goes on, though nobody reads this.
@@ -478,9 +500,7 @@ impl<'n> Server<'n> {
 
     fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Result<T> {
         self.send(&Opening::new(message))?;
-        self.answer(None).map_err(|error| {
-            anyhow!("{error:#}; `weir status` shows whether it is down, or of an earlier release")
-        })
+        self.answer(None).map_err(unanswered)
     }
 
     /// Gives the report, and the signal that asked it to stop meanwhile. The server then fails the task
@@ -503,11 +523,14 @@ impl<'n> Server<'n> {
     }
 
     fn gone(&self) -> anyhow::Error {
-        anyhow!("the server of node {} has stopped", self.name)
+        Gone(self.node.name.clone()).into()
     }
 
     fn say_still_waiting(&self) {
-        eprintln!("weir: still waiting for node {}; `weir status` shows what it lacks", self.name);
+        eprintln!(
+            "weir: still waiting for node {}; `weir status` shows what it lacks",
+            self.node.name
+        );
     }
 
     fn send(&mut self, message: &impl Serialize) -> Result<()> {
@@ -522,7 +545,7 @@ impl<'n> Server<'n> {
             .read_until(b'\n', &mut self.line)
             .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         {
-            ensure!(limit.is_none(), "node {} has not said how it ended", self.name);
+            ensure!(limit.is_none(), "node {} has not said how it ended", self.node.name);
             self.say_still_waiting();
             self.socket.get_ref().set_read_timeout(None)?;
         }

@@ -182,7 +182,7 @@ async fn revise(
     ports: &mut Ports,
 ) -> Result<Cluster> {
     let before = cluster.clone();
-    let is_running = |node: &NodeSpec| data_dir::holder(&node.data_dir).is_some();
+    let is_running = |node: &NodeSpec| data_dir::is_in_use(&node.data_dir);
     let has_catalog = cluster.nodes.iter().any(|node| node.data_dir.exists());
     let is_blank = is_local(&cluster) && !has_catalog;
     args.recipe.check_folders(&cluster)?;
@@ -271,7 +271,7 @@ fn part_mounts(cluster: &mut Cluster, only: &[String]) -> Result<()> {
         (only.is_empty() || only.contains(&node.name))
             && node.mount.ends_with(&node.name)
             && mountpoint::short_name(&node.mount).is_none()
-            && data_dir::holder(&node.data_dir).is_none()
+            && !data_dir::is_in_use(&node.data_dir)
     };
     let nodes = Vec::from_iter(cluster.nodes.iter_mut().filter(needs_parent));
     if nodes.is_empty() || mountpoint::can_exchange().is_ok() {

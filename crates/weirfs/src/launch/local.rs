@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -34,16 +35,16 @@ pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()
     let mut child = None;
     let mut pause = Duration::from_millis(5);
     loop {
-        match (&mut child, data_dir::holder(&node.data_dir)) {
-            (None, None) => child = Some(spawn(&client.cluster, node, is_kept)?),
-            (Some(child), None) => {
+        match (&mut child, data_dir::is_in_use(&node.data_dir)) {
+            (None, false) => child = Some(spawn(&client.cluster, node, is_kept)?),
+            (Some(child), false) => {
                 if let Some(status) = child.try_wait()? {
                     return Err(last_words(&client.cluster, node)
                         .unwrap_or(anyhow!("its server ended with {status}")));
                 }
             }
-            (_, Some(_)) if stays().await => return Ok(()),
-            (_, Some(_)) => {}
+            (_, true) if stays().await => return Ok(()),
+            (_, true) => {}
         }
         sleep(pause).await;
         pause = (pause * 5 / 4).min(Duration::from_millis(250));
@@ -86,20 +87,26 @@ pub fn last_words(cluster: &Cluster, node: &NodeSpec) -> Option<anyhow::Error> {
     (!said.is_empty()).then(|| anyhow!(text::printable(&said)))
 }
 
-/// A server on this host. Signals sent through it never reach a later process with the same id.
-pub struct Process(OwnedFd, Pid);
+/// A server on this host, after its supervisor if it has one. Signals sent through it never reach a later
+/// process with the same id.
+pub struct Process(Vec<(OwnedFd, Pid)>);
 
 impl Process {
     pub fn of(node: &NodeSpec) -> Option<Self> {
-        let pid = data_dir::holder(&node.data_dir)?;
-        let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        // The server may have ended in between, and left its id to another process.
-        (data_dir::holder(&node.data_dir) == Some(pid)).then_some(Self(pidfd, pid))
+        let open = |holder: fn(&Path) -> Option<Pid>| {
+            let pid = holder(&node.data_dir)?;
+            let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+            // It may have ended in between, and left its id to another process.
+            (holder(&node.data_dir) == Some(pid)).then_some((pidfd, pid))
+        };
+        let found =
+            Vec::from_iter([data_dir::keeper, data_dir::holder].into_iter().filter_map(open));
+        (!found.is_empty()).then_some(Self(found))
     }
 
     pub fn signal(&self, signal: Signal) {
         // One that has just ended needs no signal.
-        let _ = pidfd_send_signal(&self.0, signal);
+        self.0.iter().for_each(|(pidfd, _)| _ = pidfd_send_signal(pidfd, signal));
     }
 
     /// Has it save its files and end, and says whether it has in time.
@@ -113,15 +120,20 @@ impl Process {
         if timeout(grace, self.ended()).await.is_err() {
             self.signal(Signal::KILL);
             if timeout(Duration::from_secs(30), self.ended()).await.is_err() {
-                bail!("process {} has not ended 30 s after it was killed", self.1);
+                bail!(
+                    "process {} has not ended 30 s after it was killed",
+                    self.0[self.0.len() - 1].1
+                );
             }
         }
         Ok(())
     }
 
     pub async fn ended(&self) {
-        while poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
-        {
+        let runs = |(pidfd, _): &(OwnedFd, Pid)| {
+            poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
+        };
+        while self.0.iter().any(runs) {
             sleep(Duration::from_millis(5)).await;
         }
     }
@@ -130,7 +142,7 @@ impl Process {
     pub async fn reap(&self) {
         self.ended().await;
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
-        while matches!(waitid(WaitId::PidFd(self.0.as_fd()), options), Ok(None)) {
+        while matches!(waitid(WaitId::PidFd(self.0[0].0.as_fd()), options), Ok(None)) {
             sleep(Duration::from_millis(5)).await;
         }
     }

@@ -24,10 +24,10 @@ const PIECE_BYTES: usize = 1 << 20;
 /// How long a salvage waits for a failed file to get a holder.
 const CLAIM_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 
-struct Reply(WriteHalf<Conn>);
+pub(super) struct Reply(WriteHalf<Conn>);
 
 impl Reply {
-    async fn send<T: Serialize + Sync + ?Sized>(&mut self, value: &T) -> Result<()> {
+    pub(super) async fn send<T: Serialize + Sync + ?Sized>(&mut self, value: &T) -> Result<()> {
         Ok(write_frame(&mut self.0, &Ok::<_, &str>(value)).await?)
     }
 
@@ -146,6 +146,10 @@ impl Server {
                 tokio::io::copy(&mut conn, &mut reply.0).await?;
                 return Ok(());
             }
+            Ask::Restart => {
+                self.restart(reply).await?;
+                std::future::pending().await
+            }
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;
@@ -195,7 +199,7 @@ impl Server {
         reply.send(&()).await
     }
 
-    async fn unless_hung<T>(&self, saving: impl Future<Output = T>) -> Result<T> {
+    pub(super) async fn unless_hung<T>(&self, saving: impl Future<Output = T>) -> Result<T> {
         tokio::select! {
             saved = saving => Ok(saved),
             hung = self.node.disk_hangs() => Err(hung.into()),

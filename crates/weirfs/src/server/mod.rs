@@ -15,10 +15,13 @@ mod own_folder;
 mod peers;
 mod ranks;
 pub mod record;
+mod restart;
 pub mod saved;
 mod scans;
 mod signals;
 mod stores;
+mod succession;
+mod supervisor;
 mod task_socket;
 mod tasks;
 mod trees;
@@ -28,6 +31,7 @@ mod workers;
 
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -35,10 +39,12 @@ use anyhow::{Context, Result, bail, ensure};
 use record::{Event, Record};
 use rustix::fs::{Mode, OFlags};
 use tokio::sync::{Notify, OnceCell, SetOnce};
-use weir_mount::Mount;
+use weir_mount::{Kept, Mount};
 use weir_net::{Cluster, NodeSpec};
 use weir_node::Node;
 
+use self::restart::Successor;
+use self::supervisor::Word;
 use crate::{data_dir, folder, host, kernel, mountpoint, private, record_files, text};
 
 pub use options::Options;
@@ -48,6 +54,8 @@ const MOST_WORKERS: usize = 8;
 const LAST_COMMITS: std::time::Duration = std::time::Duration::from_secs(5);
 /// How many blocking calls can run at once while the server is refused new threads.
 const SPARE_THREADS: usize = 4;
+/// Set for a server that has taken its own place. It keeps this name in every release.
+const RESTARTED: &str = "WEIR_RESTARTED";
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
 const MOUNT_IS_CLOSED: &str = "its mount is closed, for it is stopping or a drain has begun; run `weir drain` again to finish that, or `kill` its server and run `weir up` to keep the node";
 
@@ -65,11 +73,26 @@ pub struct Args {
     /// Do not heed signals, which Slurm sends to all of a job at once: the parent will act on them
     #[arg(long, hide = true)]
     kept: bool,
+    /// Standard input leads to a supervisor
+    #[arg(long, hide = true)]
+    supervised: bool,
     #[command(flatten)]
     options: Options,
 }
 
+/// How a server has been started.
+struct Start {
+    is_kept: bool,
+    is_supervised: bool,
+    /// Where its program was, and where a newer one is installed.
+    program: PathBuf,
+    inherited: succession::Inherited,
+}
+
 struct Server {
+    is_supervised: bool,
+    program: PathBuf,
+    restart: restart::Restart,
     node: Node,
     mount: Mount,
     device: mountpoint::Device,
@@ -89,7 +112,8 @@ struct Server {
     dismissed: Notify,
 }
 
-pub fn run(dir: &Path, args: Args) -> Result<()> {
+pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
+    let inherited = succession::inherit();
     weir_store::keep_heap_tight();
     kernel::check()?;
     // A file above `ulimit -f` then gives an error, and does not end the server.
@@ -99,7 +123,18 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     cluster.overflow = args.overflow.or(cluster.overflow);
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
+    let is_restarted = std::env::var_os(RESTARTED).is_some();
+    if options.supervise == Some(true) && !args.supervised && !is_restarted {
+        return supervisor::run(&spec.data_dir, args.kept);
+    }
     let _lock = data_dir::lock(&spec.data_dir)?;
+    // Whoever has killed the supervisor may have looked for a server before there was one.
+    ensure!(
+        !args.supervised || is_restarted || !supervisor::has_gone(),
+        "its supervisor has ended"
+    );
+    let (is_kept, is_supervised, program) = (args.kept, args.supervised, std::env::current_exe()?);
+    let start = Start { is_kept, is_supervised, program, inherited };
     crate::sentence::serve(&cluster, &spec).context("cannot discard this node's old files")?;
     crate::task::preload::install_ahead(&spec.data_dir);
     let record_path = record_files::path(&cluster, &spec, args.log_file.is_some());
@@ -119,7 +154,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     weir_node::keep_spare_threads(runtime.handle(), SPARE_THREADS);
-    let result = runtime.block_on(serve(cluster, spec, options, record, args.kept));
+    let result = runtime.block_on(serve(cluster, spec, options, record, start));
+    let result =
+        result.and_then(|next| next.map_or(Ok(ExitCode::SUCCESS), |it| Err(it.become_it())));
     if let Err(error) = &result {
         tracing::error!("{}", text::printable(&format!("{error:#}")));
     }
@@ -145,13 +182,33 @@ fn this_node<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<&'c NodeSpe
     }
 }
 
+/// An earlier server's mount, if there is one, and it will do.
+fn inherit_mount(
+    descriptors: Option<[OwnedFd; 2]>,
+    spec: &NodeSpec,
+    options: &Options,
+    is_supervised: bool,
+) -> Result<Option<Arc<Kept>>> {
+    let Some(descriptors) = descriptors else { return Ok(None) };
+    let kept = Kept::inherit(descriptors, options.allow_other)
+        .filter(|_| mountpoint::is_weirs(&spec.mount));
+    if kept.is_none() && is_supervised && !supervisor::has_gone() {
+        supervisor::tell(Word::Unfit, &[]);
+        bail!("the last server's mount will not do, so the next makes another");
+    }
+    Ok(kept)
+}
+
+/// Gives what it is to become, if it ends for `weir restart`.
 async fn serve(
     cluster: Cluster,
     spec: NodeSpec,
     options: Options,
     record: Arc<Record>,
-    is_kept: bool,
-) -> Result<()> {
+    start: Start,
+) -> Result<Option<Successor>> {
+    let Start { is_kept, is_supervised, program, inherited } = start;
+    let kept = inherit_mount(inherited.mount, &spec, &options, is_supervised)?;
     let mut signals = signals::StopSignals::listen()?;
     let metrics = match options.metrics {
         Some(address) => Some(metrics_port::bind(address, &cluster, &spec).await?),
@@ -163,6 +220,7 @@ async fn serve(
     }
     let control = bind(crate::task::SOCKET_NAME)?;
     tokio::spawn(crate::task::sight::borrow(bind(crate::task::sight::SOCKET_NAME)?));
+    drop(inherited.lock);
     let started = Arc::new(SetOnce::<Arc<Server>>::new());
     let for_commands = started.clone();
     let on_command = move |_, conn| {
@@ -175,9 +233,20 @@ async fn serve(
     tokio::spawn(crate::sentence::note_joins(node.clone()));
     let threads = tokio::runtime::Handle::current().metrics().num_workers().max(2);
     let mount_options = || weir_mount::Options { allow_other: options.allow_other, threads };
-    let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
-        Mount::start(node.clone(), path, &spec.mount, mount_options())
-    })?;
+    let start_at =
+        |path: &Path, kept| Mount::start(node.clone(), path, &spec.mount, kept, mount_options());
+    let mount = match kept {
+        Some(kept) => {
+            start_at(&spec.mount, kept).context("cannot serve the last server's mount")?
+        }
+        None => {
+            let start_at = |path: &Path| start_at(path, Kept::new(options.allow_other)?);
+            let mount = mountpoint::take_over(&spec.mount, shares_parent, start_at)?;
+            let descriptors = mount.kept().descriptors().filter(|_| is_supervised);
+            descriptors.inspect(|it| supervisor::tell(Word::Mounted, it));
+            mount
+        }
+    };
     let device = mountpoint::device(&spec.mount).context("cannot find the new mount")?;
     let recorder = record.clone();
     mount.on_file_event(move |event| recorder.add_file_event(event));
@@ -186,6 +255,9 @@ async fn serve(
         Box::pin(saved::settle_elsewhere(asker.clone(), home, path))
     });
     let server = Arc::new(Server {
+        is_supervised,
+        program,
+        restart: Default::default(),
         node,
         mount,
         device,
@@ -222,11 +294,12 @@ async fn serve(
         () = signals.next(), if !is_kept => drop(tokio::time::timeout(LAST_COMMITS, server.mount.settle(None)).await),
         () = server.dismissed.notified() => {}
         () = server.mount_is_lost() => {}
+        () = server.restart.is_due.notified() => return Ok(Some(server.make_way().await)),
     }
     let stopped = server.stop(false).await;
     // Programs may still hold files open. The end of the process is what gives them their errors.
     std::mem::forget(server);
-    stopped.and(is_in_step)
+    stopped.and(is_in_step).map(|()| None)
 }
 
 impl Server {
@@ -322,7 +395,9 @@ impl Server {
     }
 
     async fn unmount(&self) -> Result<()> {
-        self.is_leaving.store(true, Ordering::SeqCst);
+        if !self.is_leaving.swap(true, Ordering::SeqCst) && self.is_supervised {
+            supervisor::tell(Word::Leaving, &[]);
+        }
         self.fail_tasks();
         let path = self.mounted_at().await.unwrap_or_else(|| self.node.spec().mount.clone());
         tokio::task::spawn_blocking(move || mountpoint::remove(&path)).await?

@@ -42,6 +42,13 @@ pub struct Options {
     /// Speak no higher level of the protocol, so that the last release can still be put back
     #[arg(long, value_name = "N", env = "WEIR_MAX_LEVEL", value_parser = parse_level)]
     pub max_level: Option<Level>,
+    // Off by default, since a launcher that watches the server's own process would no longer see it crash. It
+    // keeps a node's ingest and workers through a crash, and costs a small idle process. Turn it on for
+    // unattended nights. See journal/a-server-that-comes-back.md.
+    /// Start a server that has crashed again, on the same mount. Workers go on, and so do tasks that handle errors
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub supervise: Option<bool>,
 }
 
 impl Options {
@@ -59,6 +66,7 @@ impl Options {
             log_bytes: self.log_bytes.or(remembered.log_bytes),
             allow_other: self.allow_other || remembered.allow_other,
             max_level: self.max_level.or(remembered.max_level),
+            supervise: self.supervise.or(remembered.supervise),
         })
     }
 

@@ -42,12 +42,14 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         };
         match first {
             FirstLine::Begin(begin) => {
+                let _running = server.restart.tasks.read().await;
                 server.running_tasks.fetch_add(1, Ordering::SeqCst);
                 let ended = attend_run(server, &mut socket, begin).await;
                 server.running_tasks.fetch_sub(1, Ordering::SeqCst);
                 ended?
             }
             FirstLine::Enlist(enlist) => {
+                server.takes_workers().await;
                 let admitted = check_caller(server, socket.get_ref()).map(drop);
                 Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
                 break;
@@ -65,7 +67,7 @@ async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::R
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
-        _ = socket.fill_buf() => return Ok(()),
+        _ = socket.fill_buf(), if !first.comes_back => return Ok(()),
     }
     match first.joins {
         Some(name) => Box::pin(super::ranks::attend(server, socket, name, first)).await,

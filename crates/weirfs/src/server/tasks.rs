@@ -36,9 +36,12 @@ pub fn bind(data_dir: &Path, name: &str) -> io::Result<UnixListener> {
 }
 
 pub(super) async fn attend(server: &Server, socket: &mut Socket, first: Begin) -> io::Result<()> {
-    let Begin { step, launch, will_read: patterns, will_read_bytes: bytes, .. } = first;
+    let Begin { step, mut launch, will_read: patterns, will_read_bytes: bytes, comes_back, .. } =
+        first;
     let asks_if_fed = launch.setting.input == Stdin::Empty;
-    let task = match begin(server, &step, launch, socket.get_ref()).await {
+    launch.may_come_back &= server.is_supervised
+        && server.node.pipeline().steps.get(&*step).is_some_and(|it| it.handles_errors);
+    let task = match begin(server, &step, (launch, comes_back), socket.get_ref()).await {
         Ok(task) => task,
         Err(refusal) => return send(socket, &Err::<Begun, _>(refusal)).await,
     };
@@ -55,9 +58,19 @@ pub(super) async fn attend(server: &Server, socket: &mut Socket, first: Begin) -
         rings: weir_preload::ring::LEND,
         asks_if_fed,
         members: task.members(),
+        may_come_back: task.may_come_back(),
     };
-    let Followed { end, has_left_input, last_words } =
-        follow(server, socket, begun, (key, &step), task.stopped(), || task.log_fed()).await;
+    let followed = tokio::select! {
+        biased;
+        it = follow(server, socket, begun, (key, &step), task.stopped(), || task.log_fed()) => Some(it),
+        () = task.is_to_come_back() => None,
+    };
+    let Some(Followed { end, has_left_input, last_words }) = followed else {
+        task.end(TaskEnd::Vanished, false, std::future::pending::<()>()).await;
+        server.record.end_task(key, Some("its node was lost".into()));
+        // Its `weir run` begins again once it is hung up on.
+        return Err(io::ErrorKind::ConnectionReset.into());
+    };
     last_words.into_iter().for_each(|words| task.keep_last_words(words));
     // It says no more, but hangs up when it is killed or told to stop.
     let ended = task.end(end, has_left_input, socket.fill_buf()).await;
@@ -142,10 +155,14 @@ pub(super) fn will_read(
 async fn begin(
     server: &Server,
     step: &str,
-    launch: Launch,
+    (launch, comes_back): (Launch, bool),
     socket: &UnixStream,
 ) -> Result<Task, String> {
     let pid = admit(server, Some(step), socket).await?;
+    if comes_back {
+        let resumed = Box::pin(server.mount.resume_task(step, launch, pid)).await;
+        return resumed.map_err(|refusal| refusal.to_string());
+    }
     let begun = server.mount.begin_task(step, launch, pid).await;
     begun.map_err(|refusal| format!("cannot start the task: {refusal}"))
 }

@@ -16,6 +16,7 @@ use weir_core::{
 use weir_node::scout::{report_inputs, report_matches, report_mended};
 
 use super::Server;
+use crate::comeback::RESTARTING;
 use crate::task::to_line;
 use crate::task::worker::{Enlist, FromWorker, ToWorker};
 
@@ -94,6 +95,7 @@ pub(super) async fn attend(
                         continue;
                     }
                     () = hear => Err("it has been told to stop".into()),
+                    () = server.sends_worker_away(&session.step) => Err(RESTARTING.into()),
                     ended = session.work() => ended,
                     never = session.report_stalls() => match never {},
                     never = super::efforts::report(server, &session.step) => match never {},

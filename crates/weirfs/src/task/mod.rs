@@ -21,6 +21,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ pub struct WillRead {
 }
 
 /// The first line from `weir run`. The server answers with a `Result<Begun, String>`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Begin {
     pub step: String,
     pub launch: weir_core::Launch,
@@ -54,6 +55,9 @@ pub struct Begin {
     /// Under `--join`, which has no step or launch of its own.
     #[serde(default)]
     pub joins: Option<run_name::RunName>,
+    /// Its command runs already, as a task that was told that it [may come back](Begun::may_come_back).
+    #[serde(default)]
+    pub comes_back: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -72,6 +76,9 @@ pub struct Begun {
     /// Their paths, if the task is a part.
     #[serde(default)]
     pub members: Vec<weir_core::Name>,
+    /// Whether it is to begin again if the server hangs up while its command runs.
+    #[serde(default)]
+    pub may_come_back: bool,
 }
 
 #[derive(Deserialize)]
@@ -154,10 +161,13 @@ impl SocketPath {
     }
 }
 
+pub fn dial_now(node: &weir_net::NodeSpec) -> io::Result<UnixStream> {
+    UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME))
+}
+
 /// Whether the server of `node` runs on this host. No name is looked up.
 pub fn is_served_here(node: &weir_net::NodeSpec) -> bool {
-    let connect = |path: SocketPath| std::os::unix::net::UnixStream::connect(path.of(SOCKET_NAME));
-    SocketPath::new(&node.data_dir).and_then(connect).is_ok()
+    dial_now(node).is_ok()
 }
 
 pub fn to_line(message: &impl Serialize) -> io::Result<Vec<u8>> {

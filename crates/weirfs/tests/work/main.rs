@@ -1,5 +1,6 @@
 //! `weir work`: each match has one success at most, whose outputs commit all or none, whatever fails.
 
+mod comebacks;
 mod costs;
 mod endings;
 mod faults;

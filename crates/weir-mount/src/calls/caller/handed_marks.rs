@@ -103,7 +103,7 @@ pub(crate) async fn pass_on(
 pub(crate) fn take_over(fs: &Fs, task: &TaskState, pid: u32) {
     let run = fs.callers.known(pid).filter(|it| it.task.step.is_none());
     if let Some(mark) = run.and_then(|it| it.task.gaps.mark.lock().clone()) {
-        weir_core::Mark::add(&mut task.gaps.mark.lock(), &mark);
+        task.gaps.add(&mark);
     }
 }
 

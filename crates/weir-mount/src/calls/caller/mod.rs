@@ -2,6 +2,7 @@
 
 pub mod ancestors;
 pub(crate) mod attempts;
+pub mod comeback;
 mod facts;
 mod fillers;
 

@@ -1,6 +1,7 @@
 //! `weir work`. It has a runner carry out each claim that its node's server hands it, and decides nothing.
 
 mod command;
+mod lasting;
 mod runners;
 
 use std::ffi::OsString;
@@ -19,6 +20,7 @@ use weir_rules::Pattern;
 use self::command::Command;
 use self::runners::Runners;
 use super::run;
+use crate::comeback::{Gone, RESTARTING};
 use crate::task::helpers::Daemons;
 use crate::task::opening::Opening;
 use crate::task::runner::Order;
@@ -94,11 +96,11 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?
-        .block_on(worker.serve(socket))
+        .block_on(worker.serve_each_server(socket))
 }
 
 impl Worker<'_> {
-    async fn serve(mut self, socket: std::os::unix::net::UnixStream) -> Result<ExitCode> {
+    async fn serve(&mut self, socket: std::os::unix::net::UnixStream) -> Result<ExitCode> {
         socket.set_nonblocking(true)?;
         let (reader, mut writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
         let mut lines = BufReader::new(reader).lines();
@@ -137,7 +139,7 @@ impl Worker<'_> {
                 line = lines.next_line(), if ended.is_none() => match line.ok().flatten() {
                     None => {
                         self.runners.kill();
-                        ended = Some(Err(anyhow!("the server of node {} has stopped", self.node.name)));
+                        ended = Some(Err(Gone(self.node.name.clone()).into()));
                     }
                     Some(line) => match serde_json::from_str(&line).context("the server is from another release of weir; restart it")? {
                         ToWorker::Run(claim, path) => {
@@ -162,6 +164,9 @@ impl Worker<'_> {
                             // The end of a task that runs may be all that the next one needs.
                             failed_starts += u32::from(self.runners.are_idle());
                             next = Some(to_line(&FromWorker::Pong)?);
+                        }
+                        ToWorker::Ended(Err(why)) if why == RESTARTING => {
+                            ended = Some(Err(Gone(self.node.name.clone()).into()));
                         }
                         ToWorker::Ended(verdict) => {
                             ended = Some(verdict.map(|it| self.tell(&it)).map_err(|why| anyhow!(why)));
