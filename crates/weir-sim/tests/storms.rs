@@ -13,6 +13,7 @@ const COST: Cost = Cost {
     per_message: Duration::from_micros(800),
     per_byte: Duration::from_micros(1),
     per_handshake: ms(12),
+    core_percent: 0,
 };
 /// The tasks a second with which the leader keeps up at that cost.
 const TOLERABLE: u32 = 200;

@@ -10,7 +10,7 @@ use weir_core::{Config, Level, Levels};
 use weir_sim::Violation;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
 use weir_sim::measure::storm::{self, Storm};
-use weir_sim::measure::{ROUND_TRIP, directory, scans, size};
+use weir_sim::measure::{ROUND_TRIP, burst, directory, scans, size};
 use weir_sim::{ms, world::Cost};
 
 #[global_allocator]
@@ -59,6 +59,22 @@ enum Command {
         #[command(flatten)]
         cost: CostArgs,
     },
+    /// The scans of `weir bench night`, one straight after another
+    Burst {
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(10..))]
+        nodes: u16,
+        /// The chunks that a node ingests in each scan
+        #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(2..))]
+        tasks: u16,
+        #[arg(long, default_value_t = 3)]
+        scans: usize,
+        #[arg(long, default_value_t = 3000)]
+        round_trip_us: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        #[command(flatten)]
+        cost: CostArgs,
+    },
     /// A night's files on a large cluster, then the crash of the root group's leader
     Night {
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(4..))]
@@ -99,6 +115,9 @@ struct CostArgs {
     /// And for each end of a new connection, in microseconds
     #[arg(long, default_value_t = 0)]
     handshake_us: u16,
+    /// Count the core's own work too, at this share of the processor time that it takes here
+    #[arg(long, default_value_t = 0)]
+    core_percent: u16,
 }
 
 impl From<CostArgs> for Cost {
@@ -107,13 +126,17 @@ impl From<CostArgs> for Cost {
             per_message: Duration::from_micros(args.message_us.into()),
             per_byte: Duration::from_nanos(args.byte_ns.into()),
             per_handshake: Duration::from_micros(args.handshake_us.into()),
+            core_percent: args.core_percent.into(),
         }
     }
 }
 
 fn main() -> Result<(), Violation> {
-    println!("round trip: {ROUND_TRIP:?}");
-    match Command::parse() {
+    let command = Command::parse();
+    if !matches!(command, Command::Burst { .. }) {
+        println!("round trip: {ROUND_TRIP:?}");
+    }
+    match command {
         Command::Death { seeds, files } => deaths(seeds, files),
         Command::Directory { watchers, files, cost } => {
             directory::measure(0, watchers, files as usize, cost.into()).map(print)
@@ -123,6 +146,11 @@ fn main() -> Result<(), Violation> {
             let scans =
                 scans::measure((seed, nodes, cost.into()), scans, ms(spread_ms), loss, tasks);
             scans.map(|scans| scans.into_iter().for_each(print))
+        }
+        Command::Burst { nodes, tasks, scans, round_trip_us, seed, cost } => {
+            let round_trip = Duration::from_micros(round_trip_us.into());
+            let shape = burst::Shape { nodes, tasks: tasks.into(), scans, round_trip };
+            burst::measure(seed, shape, cost.into()).map(|scans| scans.into_iter().for_each(print))
         }
         Command::Night { nodes, shards, files } => {
             let shards = shards.unwrap_or(Config::default_shards(nodes.into()));

@@ -1,6 +1,7 @@
 //! Scenarios that measure the protocol, in virtual time. Unless a [`Cost`] is given, processors
 //! are infinitely fast and links infinitely wide, so the figures are counts and waits, not speeds.
 
+pub mod burst;
 pub mod death;
 pub mod directory;
 pub mod scans;

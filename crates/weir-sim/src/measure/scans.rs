@@ -176,7 +176,7 @@ fn doomed(night: &Night, scan: &str, loss: Loss) -> BTreeSet<NodeId> {
     night.members().into_iter().filter(|node| rack(node) == rack(&leader)).collect()
 }
 
-fn chunk_name(chunk: usize) -> String {
+pub(super) fn chunk_name(chunk: usize) -> String {
     format!("chunk-{chunk:04}.vis")
 }
 
@@ -195,7 +195,7 @@ impl Server {
     }
 
     /// `mkdir -p`, which all but one node lose.
-    async fn scan_dir(&self, top: &str, name: &str) -> DirId {
+    pub(super) async fn scan_dir(&self, top: &str, name: &str) -> DirId {
         let dir = match self.make_dirs(&format!("{top}/{name}")).await {
             Ok(dir) => dir,
             Err(_) => return self.await_dir(top, name).await,
@@ -204,7 +204,7 @@ impl Server {
         dir
     }
 
-    async fn await_dir(&self, top: &str, name: &str) -> DirId {
+    pub(super) async fn await_dir(&self, top: &str, name: &str) -> DirId {
         let mut dir = DirId::ROOT;
         for name in [top, name] {
             let found = self.wait_for(dir, |view| match view.get(name.as_bytes())?.kind {
@@ -238,7 +238,7 @@ impl Server {
     }
 
     /// Gives the length of the listing.
-    async fn image(&self, dir: DirId, own: &[Name]) -> usize {
+    pub(super) async fn image(&self, dir: DirId, own: &[Name]) -> usize {
         let listed = self.wait_for(dir, |view| {
             view.will_list();
             let sums = own.iter().filter_map(|name| view.get(name)?.file()?.current.state.sum());

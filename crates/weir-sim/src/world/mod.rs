@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rustix::time::{ClockId, clock_gettime};
 use weir_core::{Effect, FetchJob, GenId, Input, NodeId, StandbyEffect};
 
 pub use self::disk::Disk;
@@ -51,6 +52,22 @@ pub struct Cost {
     /// At each end of a new connection, which then takes three more round trips.
     pub per_handshake: Duration,
     pub per_byte: Duration,
+    /// The core's own work, with encoding and decoding, takes this share of the processor time that it takes
+    /// in the simulator. Unless it is 0, a seed no longer repeats a run exactly.
+    pub core_percent: u32,
+}
+
+impl Cost {
+    /// Does some of the core's own work, and says how long that takes.
+    fn time<T>(self, work: impl FnOnce() -> T) -> (T, Duration) {
+        let now = || match self.core_percent {
+            0 => Duration::ZERO,
+            _ => clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
+        };
+        // The first two readings tell what a reading costs.
+        let (before, began, done) = (now(), now(), work());
+        (done, (now() - began).saturating_sub(began - before) * self.core_percent / 100)
+    }
 }
 
 /// What can happen to one process. A paused one meets these when it resumes.
@@ -268,9 +285,10 @@ impl World {
     pub fn input(&mut self, pid: Pid, input: Input) {
         let span = self.span(pid);
         tracing::trace!("{input:?}");
-        let now = self.clock(pid.node);
+        let (now, cost) = (self.clock(pid.node), self.setup.cost);
         let Some(process) = self.process_mut(pid) else { return };
-        process.core.handle(now, input);
+        let ((), took) = cost.time(|| process.core.handle(now, input));
+        self.occupy(pid, took);
         drop(span);
         // As in the server, inputs that come together may share a poll.
         let has_more = self.process(pid).is_some_and(|process| !process.queued.is_empty());
@@ -294,12 +312,14 @@ impl World {
 
     fn poll(&mut self, pid: Pid) {
         let (_span, now, time) = (self.span(pid), self.clock(pid.node), self.now);
+        let cost = self.setup.cost;
         let Some(process) = self.process_mut(pid) else { return };
         if process.poll_at <= time {
             process.poll_at = Duration::MAX;
         }
-        let effects = process.core.poll(now);
+        let (effects, took) = cost.time(|| process.core.poll(now));
         let rest = process.core.deadline().saturating_sub(now.steady);
+        self.occupy(pid, took);
         self.poll_by(pid, time + rest + Duration::from_micros(1));
         for effect in effects {
             self.perform(pid, effect);

@@ -105,11 +105,11 @@ impl World {
         }
         self.network.detours += u64::from(message.is_detour());
         if weather.encodes {
-            let Some((decoded, bytes)) = self.through_bytes(from.node, to, message) else {
-                return self.reset_link(to, from.node);
-            };
+            let (passed, took) =
+                self.setup.cost.time(|| self.through_bytes(from.node, to, message));
+            let Some((decoded, bytes)) = passed else { return self.reset_link(to, from.node) };
             message = decoded;
-            cost = self.cost_of(from.node, to, bytes);
+            cost = self.cost_of(from.node, to, bytes) + took / 2;
         }
         let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
         if self.is_left_behind(from, receiver, &message) {
@@ -158,8 +158,8 @@ impl World {
         }
         self.network.garbler.pass(&mut bytes);
         // In a large cluster, the receivers share one message's memory.
-        let decoded =
-            if self.machines.len() < 20 { weir_core::decode(&bytes).ok()? } else { message };
+        let is_decoded = self.machines.len() < 20 || self.setup.cost.core_percent > 0;
+        let decoded = if is_decoded { weir_core::decode(&bytes).ok()? } else { message };
         Some((decoded, bytes.len() as u32))
     }
 
