@@ -65,6 +65,29 @@ where
     if is_postcard(&from) { Ok(T::default()) } else { T::deserialize(from) }
 }
 
+/// The body of a struct's `serialize`, which leaves out the fields after the `;` that end it with their defaults.
+/// It must name all the fields, in their order.
+macro_rules! without_last_defaults {
+    ($value:ident, $to:ident, $type:ident { $($kept:ident),*; $($added:ident),* }) => {{
+        use serde::ser::SerializeStruct;
+        let $type { $($kept,)* $($added),* } = $value;
+        let are_set = [$(!$crate::encoding::is_default($added)),*];
+        let mut added = 0..are_set.iter().rposition(|&it| it).map_or(0, |last| last + 1);
+        let count = [$(stringify!($kept)),*].len() + added.len();
+        let mut fields = $to.serialize_struct(stringify!($type), count)?;
+        $(fields.serialize_field(stringify!($kept), $kept)?;)*
+        $(if added.next().is_some() {
+            fields.serialize_field(stringify!($added), $added)?;
+        })*
+        fields.end()
+    }};
+}
+pub(crate) use without_last_defaults;
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

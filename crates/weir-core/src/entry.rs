@@ -99,7 +99,7 @@ impl File {
 }
 
 /// One attempt at a file's contents.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Generation {
     pub id: GenId,
     pub shape: Shape,
@@ -184,12 +184,21 @@ pub struct Generation {
     #[serde(default, deserialize_with = "crate::added")]
     pub stowed: Option<Box<Stowed>>,
     /// Known only where some rule has `keep`, from [`Level::SETTLED`](crate::Level::SETTLED) on.
-    #[serde(
-        default,
-        deserialize_with = "crate::added",
-        skip_serializing_if = "crate::Dates::is_unknown"
-    )]
+    #[serde(default, deserialize_with = "crate::added")]
     pub dates: crate::Dates,
+}
+
+/// Most have few of these fields set, and a leader's time in a burst goes on encoding and decoding them.
+impl Serialize for Generation {
+    #[rustfmt::skip]
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        crate::encoding::without_last_defaults!(self, to, Generation {
+            id, shape, state, holders, read_by, saved;
+            author, twins, joiners, signature, outdated, owed_at, former, brought, lost_inputs, number,
+            behind, predates_keep, left_in, made_from, has_moved, touch, fingerprint, start_bytes,
+            past_paths, incomplete, is_left_out, restored_for, stowed, dates
+        })
+    }
 }
 
 /// A generation's file in the overflow.
