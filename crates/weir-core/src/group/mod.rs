@@ -6,6 +6,7 @@ mod listeners;
 mod machine;
 mod members;
 mod polls;
+mod proposals;
 mod publisher;
 mod replicas;
 mod restart;
