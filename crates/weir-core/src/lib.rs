@@ -21,8 +21,6 @@
 //! An `assert!` states what this code makes true whatever it is sent and whatever is on its disk. All
 //! that depends on those is in the `invariants` modules, which run under [`Config::checks_invariants`].
 
-#[macro_export]
-macro_rules! tune { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d)); *V }} }
 mod bookmark;
 mod change;
 mod client;

@@ -21,8 +21,6 @@ pub(crate) struct Outbox {
     /// The highest level that the cluster is known to have reached. Nothing of a higher one may leave.
     pub level: crate::Level,
     pub effects: Vec<Effect>,
-    /// How many polls have ended.
-    pub polls: u64,
     writes: Vec<LogWrite>,
     batch: u64,
     /// The batches that are not durable yet, with their sizes, and since when the first has waited.
@@ -41,7 +39,6 @@ impl Outbox {
             wake: now.steady,
             level: crate::Level::NONE,
             effects: Vec::new(),
-            polls: 0,
             writes: Vec::new(),
             batch: 1,
             unsynced: VecDeque::new(),
@@ -123,7 +120,6 @@ impl Outbox {
     }
 
     pub fn take(&mut self) -> Vec<Effect> {
-        self.polls += 1;
         if !self.writes.is_empty() {
             if self.unsynced.is_empty() {
                 self.disk_busy_since = self.now;

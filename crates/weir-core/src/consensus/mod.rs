@@ -1,6 +1,5 @@
 //! One replica in one Raft group. Only this module knows the Raft library.
 
-mod backlog;
 mod log;
 mod probes;
 mod stored;
@@ -10,7 +9,6 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self as pb, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
 
-use self::backlog::Backlog;
 use self::log::Log;
 use crate::GroupId;
 use crate::encoding::{load, store};
@@ -46,7 +44,6 @@ pub(crate) struct Replica {
     group: GroupId,
     raft: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
-    backlog: Backlog,
     election_ticks: usize,
     /// The size of the stored base, if there is one yet, and of the records after it.
     base_bytes: Option<usize>,
@@ -112,7 +109,6 @@ impl Replica {
             group,
             raft: RawNode::new(&config, log, &logger).map_err(|error| error.to_string())?,
             unsynced: VecDeque::new(),
-            backlog: Backlog::default(),
             election_ticks: ELECTION_TICKS.start,
             base_bytes: None,
             appended_bytes: 0,
@@ -343,11 +339,6 @@ impl Replica {
             self.raft.store().snapshot.replace(Some(self.snapshot(state)));
             self.raft.ping();
         }
-        // A snapshot that has come stands for them all, and has brought its own list of replicas.
-        if self.raft.snap().is_some_and(|it| it.get_metadata().index > self.applied()) {
-            self.backlog = Backlog::default();
-        }
-        self.apply_slice(state, out)?;
         while self.past_own_disk(out, |raft| raft.has_ready()) {
             let mut ready = self.past_own_disk(out, RawNode::ready);
             let mut prompt = ready.take_messages();
@@ -364,28 +355,22 @@ impl Replica {
             let batch = batch.unwrap_or(earlier);
             assert!(batch >= earlier, "a promise would leave ahead of an earlier write");
             self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
-            self.backlog.add(ready.take_committed_entries());
+            let committed = ready.take_committed_entries();
             self.raft.advance_append_async(ready);
             // Sending a snapshot steps the library, which it forbids until it has its `Ready` back.
             self.send(prompt);
             self.persisted(0);
-            self.apply_slice(state, out)?;
+            for entry in &committed {
+                self.apply(entry, state)
+                    .map_err(|cause| format!("it cannot read entry {}: {cause}", entry.index))?;
+            }
+            if let Some(last) = committed.last() {
+                self.as_if_stored(last.index, |raft| raft.advance_apply_to(last.index));
+            }
         }
         let applied = self.applied();
         self.raft.mut_store().trim(applied);
         self.checkpoint_if_due(state, out);
-        Ok(())
-    }
-
-    /// With no leader, others judge this replica by what it has applied, so nothing waits. Nor does it in the
-    /// root group, whose every poll may push the roster to all nodes.
-    fn apply_slice(&mut self, state: &mut impl Replicated, out: &mut Outbox) -> Result<(), String> {
-        let may_wait = self.leader().is_some() && self.group != GroupId::Root;
-        while let Some(entry) = self.backlog.next(may_wait, out) {
-            self.apply(&entry, state)
-                .map_err(|cause| format!("it cannot read entry {}: {cause}", entry.index))?;
-            self.as_if_stored(entry.index, |raft| raft.advance_apply_to(entry.index));
-        }
         Ok(())
     }
 

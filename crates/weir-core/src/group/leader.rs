@@ -11,7 +11,6 @@ use super::Around;
 use super::listeners::Listeners;
 use super::machine::{Command, Machine, State};
 use super::polls::Polls;
-use super::proposals::Proposals;
 use super::publisher::Publisher;
 use super::replicas::Replicas;
 use super::syncs::Syncs;
@@ -28,6 +27,9 @@ use crate::{Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, Re
 
 /// The most requests that may be in progress. Senders repeat those that are dropped.
 const MAX_IN_PROGRESS: usize = 1 << 16;
+
+/// How many entries may be on their way at once.
+const MAX_UNAPPLIED: u64 = 2;
 
 /// How long new names are refused after a node has said that it is full.
 const FULL_FOR: Duration = Duration::from_millis(700);
@@ -51,7 +53,7 @@ pub(super) struct Leader {
     role: Role,
     publisher: Publisher,
     listeners: Listeners,
-    commands: Proposals,
+    commands: Vec<Command>,
     /// Requests that are logged or waiting, so that a repeat costs nothing.
     in_progress: FxHashSet<(NodeId, RequestId)>,
     /// Reads for the next round of confirmation, and whether anyone is in a hurry for it.
@@ -85,7 +87,7 @@ impl Leader {
             role,
             publisher: Publisher::default(),
             listeners: Listeners::default(),
-            commands: Proposals::new(group),
+            commands: Vec::new(),
             in_progress: FxHashSet::default(),
             reads: Vec::new(),
             reads_are_urgent: false,
@@ -209,8 +211,11 @@ impl Leader {
             self.reads_are_urgent = true;
             return self.reads.push(Read::Query(from, ask));
         }
-        let asked = if out.now < self.full_until { Command::AskedWhileFull } else { Command::Asked };
-        self.commands.extend([asked(from, ask)]);
+        if out.now < self.full_until {
+            self.commands.push(Command::AskedWhileFull(from, ask));
+        } else {
+            self.commands.push(Command::Asked(from, ask));
+        }
     }
 
     fn watch(
@@ -346,16 +351,15 @@ impl Leader {
     }
 
     fn propose(&mut self, replica: &mut Replica) -> bool {
-        let mut has_proposed = false;
-        while !replica.is_handing_over()
-            && let Some(commands) = self.commands.next_entry(replica.unapplied())
-        {
-            if !replica.propose(store(&commands)) {
-                self.in_progress.clear();
-            }
-            has_proposed = true;
+        // What comes meanwhile shares the next entry, and so its messages and its disk write.
+        if replica.unapplied() >= MAX_UNAPPLIED || replica.is_handing_over() {
+            return false;
         }
-        has_proposed
+        let commands = std::mem::take(&mut self.commands);
+        if !commands.is_empty() && !replica.propose(store(&commands)) {
+            self.in_progress.clear();
+        }
+        !commands.is_empty()
     }
 
     fn confirm_reads(&mut self, replica: &mut Replica) -> bool {

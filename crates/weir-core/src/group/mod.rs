@@ -6,7 +6,6 @@ mod listeners;
 mod machine;
 mod members;
 mod polls;
-mod proposals;
 mod publisher;
 mod replicas;
 mod restart;
