@@ -67,6 +67,8 @@ id! {
         Dir(DirId),
         /// As much of a directory's entries as a listed reader's listing shows.
         Members(DirId),
+        /// A directory's committed files, for a leader that keeps others until those. It trails a burst of commits.
+        Outputs(DirId),
     }
 }
 
@@ -109,7 +111,7 @@ impl Topic {
     pub const fn group(self) -> GroupId {
         match self {
             Self::Roster => GroupId::Root,
-            Self::Dir(dir) | Self::Members(dir) => GroupId::Shard(dir.shard()),
+            Self::Dir(dir) | Self::Members(dir) | Self::Outputs(dir) => GroupId::Shard(dir.shard()),
         }
     }
 }

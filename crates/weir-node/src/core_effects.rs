@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::time::Instant;
 use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RemainsJob, RequestId};
 
@@ -51,11 +52,15 @@ impl Node {
         loop {
             let deadline = self.0.shell.with(|state, now| self.poll(state, now, &mut chores));
             self.carry_out(&mut chores);
+            // The links share this thread. What a poll has queued must leave before the next one holds them up.
+            if deadline <= clock::steady() || self.0.shell.poll_due.notified().now_or_never().is_some() {
+                tokio::task::yield_now().await;
+                continue;
+            }
             tokio::select! {
                 () = self.0.shell.poll_due.notified() => {}
                 () = alarm.until(deadline) => {}
             }
-            tokio::task::coop::consume_budget().await;
         }
     }
 

@@ -60,6 +60,11 @@ impl Node {
         self.0.shell.try_look(dir, read)
     }
 
+    /// Sends for a name that a partial view lacks, so that it comes while the caller waits for a sync.
+    pub fn will_look_up(&self, dir: DirId, name: &Name) {
+        self.0.shell.with(|state, now| state.core.will_look_up(now, dir, name));
+    }
+
     /// Keeps a directory's view loaded while the result lives.
     pub fn keep_view(&self, dir: DirId) -> Changes {
         self.0.shell.watch(dir, Interest::Name(Name::default()))

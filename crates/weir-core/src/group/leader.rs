@@ -11,7 +11,7 @@ use super::Around;
 use super::listeners::Listeners;
 use super::machine::{Command, Machine, State};
 use super::polls::Polls;
-use super::publisher::Publisher;
+use super::publisher::{Publisher, outputs};
 use super::replicas::Replicas;
 use super::syncs::Syncs;
 use super::turns::Turns;
@@ -237,6 +237,9 @@ impl Leader {
             (State::Shard(shard), _, Topic::Members(dir)) => {
                 self.listeners.stir(dir);
                 self.publisher.members.start(dir, shard)
+            }
+            (State::Shard(shard), _, Topic::Outputs(dir)) => {
+                (shard.version(dir), vec![Change::Entries(outputs(&shard.entries(dir)))])
             }
             (State::Root(root), ..) => (root.version, root.roster.snapshot()),
             _ => return,

@@ -34,11 +34,14 @@ struct Audience {
     standing: Standing,
 }
 
+#[derive(Default)]
 struct Listener {
     serial: u64,
     names: Vec<Name>,
     /// The version of its last notice. With none, the next is to have all of its names.
     told: Option<u64>,
+    /// How many names that had.
+    told_names: usize,
     changes: Vec<Change>,
 }
 
@@ -54,14 +57,18 @@ struct Standing {
 
 impl Listeners {
     pub fn listen(&mut self, node: NodeId, listen: Listen) {
-        let Listen { dir, serial, mut names, .. } = listen;
+        let Listen { dir, serial, mut names, is_repeat } = listen;
         names.truncate(MOST_NAMES);
         let audience = self.dirs.entry(dir).or_default();
-        audience.remove(node);
-        names.iter().for_each(|name| audience.by_name.entry(name.clone()).or_default().push(node));
-        audience
-            .listeners
-            .insert(node, Listener { serial, names, told: None, changes: Vec::new() });
+        let adds = |it: &Listener| serial == it.serial.wrapping_add(1) && names.starts_with(&it.names);
+        if is_repeat || !audience.listeners.get(&node).is_some_and(adds) {
+            audience.remove(node);
+        }
+        let listener = audience.listeners.entry(node).or_default();
+        for name in &names[listener.names.len()..] {
+            audience.by_name.entry(name.clone()).or_default().push(node);
+        }
+        (listener.serial, listener.names) = (serial, names);
         self.remind(dir, node);
     }
 
@@ -144,14 +151,17 @@ impl Listeners {
                 let Some(listener) = audience.listeners.get_mut(&node) else { continue };
                 let (from, mut changes) =
                     (listener.told.replace(to), std::mem::take(&mut listener.changes));
-                match from {
-                    None => changes = duties.part(shard, dir, &listener.names),
-                    Some(from) if from != to => changes.push(Change::Info(info.clone())),
-                    Some(_) => {}
-                }
-                audience.grown.remove(&node);
                 let (serial, names) = (listener.serial, listener.names.len());
-                let notice = Notice { serial, names, from, to, changes, is_empty, members_at };
+                let names_before = std::mem::replace(&mut listener.told_names, names);
+                if from.is_some() {
+                    changes.extend(duties.named(shard, dir, &listener.names[names_before..]));
+                } else {
+                    changes = vec![Change::Entries(Default::default())];
+                    changes.extend(duties.named(shard, dir, &listener.names));
+                }
+                changes.extend((from != Some(to)).then(|| Change::Info(info.clone())));
+                audience.grown.remove(&node);
+                let notice = Notice { serial, names, names_before, from, to, changes, is_empty, members_at };
                 out.send(node, Body::View(Topic::Dir(dir), ToView::Notice(notice.into())));
             }
         }

@@ -11,13 +11,20 @@ use crate::change::Change;
 use crate::message::{Body, ToView, Update};
 use crate::outbox::Outbox;
 use crate::view::{PULSE_EVERY, Views};
-use crate::{NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
+use crate::{Entries, Entry, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 
 /// The most children that a node below the leader has while none has failed.
 const FAN_OUT: usize = 4;
 
 /// In a tree of more than two levels, changes are gathered while more are being logged, for this long at most.
 const GATHER_FOR: Duration = Duration::from_millis(10);
+
+/// So many changes between two ticks are a burst, which [`Topic::Outputs`] waits out. Applying and sending them
+/// would take a third of this leader's time, and then as much of the watcher's, which has commits of its own.
+const BURST: usize = 32;
+/// It waits for no more changes than this, nor for longer than a pulse.
+const MOST_HELD: usize = 8192;
+const MOST_SIFTED: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Publisher {
@@ -35,6 +42,8 @@ struct Published {
     /// A directory's firing is pushed at once.
     has_fired: bool,
     changes: Vec<Change>,
+    /// For [`Topic::Outputs`]: how many names changed before the last tick, and since.
+    paces: [usize; 2],
     tree: Tree,
 }
 
@@ -102,6 +111,9 @@ impl Publisher {
                 self.dirty.insert(Topic::Members(dir));
             }
         }
+        if let Topic::Dir(dir) = topic {
+            self.add_output(Topic::Outputs(dir), &change);
+        }
         if let Some(published) =
             self.topics.get_mut(&topic).filter(|published| published.version.is_some())
         {
@@ -109,6 +121,25 @@ impl Publisher {
                 self.dirty.insert(topic);
             }
             published.changes.push(change);
+        }
+    }
+
+    fn add_output(&mut self, topic: Topic, change: &Change) {
+        let Some(published) = self.topics.get_mut(&topic).filter(|it| it.version.is_some()) else {
+            return;
+        };
+        match change {
+            Change::Entry(name, entry) => {
+                published.paces[1] += 1;
+                published.changes.push(Change::Entry(name.clone(), entry.clone().filter(|it| is_committed(it))));
+            }
+            Change::Entries(_) => published.changes = vec![change.clone()],
+            // Only its version counts, which a proof waits for.
+            Change::Info(_) => {}
+            _ => return,
+        }
+        if !published.is_held() {
+            self.dirty.insert(topic);
         }
     }
 
@@ -132,7 +163,12 @@ impl Publisher {
     /// Pushes sizes, and a pulse where there is nothing to say.
     pub fn tick(&mut self, machine: &Machine, roster: &Roster, out: &mut Outbox) {
         for (&topic, published) in &mut self.topics {
-            let period = if published.changes.is_empty() { PULSE_EVERY } else { PROGRESS_EVERY };
+            published.paces = [published.paces[1], 0];
+            let period = match topic {
+                _ if published.changes.is_empty() || published.is_held() => PULSE_EVERY,
+                Topic::Outputs(_) => Duration::ZERO,
+                _ => PROGRESS_EVERY,
+            };
             if published.version.is_some() && out.since(published.pushed_at) >= period {
                 published.push(topic, version(topic, &self.members, machine), out);
             }
@@ -145,12 +181,32 @@ impl Publisher {
     }
 }
 
+fn is_committed(entry: &Entry) -> bool {
+    entry.file().is_some_and(|file| file.current.state.sum().is_some())
+}
+
+/// What [`Topic::Outputs`] starts with. Other files do no harm there, so they are sifted out only while few have committed.
+pub(super) fn outputs(all: &Entries) -> Entries {
+    let mut some = Entries::default();
+    for (nth, (name, entry)) in all.iter().filter(|(_, it)| is_committed(it)).enumerate() {
+        if nth == MOST_SIFTED {
+            return all.clone();
+        }
+        some.set(&name, Some(&entry));
+    }
+    some
+}
+
 fn version(topic: Topic, members: &Members, machine: &Machine) -> u64 {
     let listed = if let Topic::Members(dir) = topic { members.version(dir) } else { None };
     listed.unwrap_or_else(|| machine.version(topic))
 }
 
 impl Published {
+    fn is_held(&self) -> bool {
+        self.paces.iter().any(|&it| it >= BURST) && self.changes.len() < MOST_HELD
+    }
+
     fn push(&mut self, topic: Topic, to: u64, out: &mut Outbox) {
         let mut changes = std::mem::take(&mut self.changes);
         // Only the last of a directory's summaries matters.

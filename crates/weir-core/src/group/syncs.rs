@@ -30,7 +30,7 @@ impl Syncs {
         let mut due = Vec::new();
         for sync in std::mem::take(&mut self.waiting) {
             match (&machine.state, sync.topic) {
-                (State::Shard(shard), Topic::Dir(dir))
+                (State::Shard(shard), Topic::Dir(dir) | Topic::Outputs(dir))
                     if shard.is_sending_off(dir, sync.asked_at) =>
                 {
                     self.waiting.push(sync)

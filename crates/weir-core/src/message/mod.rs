@@ -208,6 +208,8 @@ pub(crate) struct Notice {
     /// That of the request, and how many names it had.
     pub serial: u64,
     pub names: usize,
+    /// How many of those it has spoken of before. It has the others whole.
+    pub names_before: usize,
     /// The version that the changes apply to. Without one they are the whole part.
     pub from: Option<u64>,
     pub to: u64,

@@ -199,6 +199,12 @@ impl Core {
         self.views.send_for(dir, lacks, &self.out)
     }
 
+    /// Sends for a name at the next poll, unless the view has it.
+    pub fn will_look_up(&mut self, now: Now, dir: DirId, name: &crate::Name) {
+        self.out.set_time(now);
+        self.send_for(dir, crate::Lacks::of(name));
+    }
+
     /// Whether a look has left something to send, and so calls for a poll.
     pub fn has_unsent_watches(&self) -> bool {
         self.views.is_seeking()

@@ -114,14 +114,14 @@ impl Duties {
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
-    /// The same for a view of only these names.
-    pub fn part(&self, shard: &Shard, dir: DirId, names: &[crate::Name]) -> Vec<Change> {
-        let (mut entries, mut sizes) = (crate::Entries::default(), Vec::new());
+    /// The changes that add these names to a view.
+    pub fn named(&self, shard: &Shard, dir: DirId, names: &[crate::Name]) -> Vec<Change> {
+        let mut changes = Vec::new();
         for (name, entry) in names.iter().filter_map(|it| Some((it, shard.entry(dir, it).ok()?))) {
-            entries.set(name, Some(&entry));
-            sizes.extend(self.size_of(&entry));
+            let size = self.size_of(&entry);
+            changes.extend([Change::Entry(name.clone(), Some(entry.into()))].into_iter().chain(size));
         }
-        crate::view::contents(&shard.summary(dir).0, &entries, sizes.into_iter())
+        changes
     }
 
     pub fn stats(&self, shard: &Shard, settled: bool) -> crate::ShardStats {

@@ -76,7 +76,7 @@ impl Prompts {
         for (dir, waiting) in shard.index.kept_until.iter().filter(|_| is_freeing) {
             let seeming = std::cell::RefCell::new(Vec::new());
             prove(None, &|proof| {
-                let Some(view) = proof.resolve(dir) else { return false };
+                let Some(view) = proof.outputs(dir).filter(|it| it.len() > 0) else { return false };
                 let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
                 // Thousands may wait for one file, whose entry then lists them all.
                 for (name, kept) in &unproposed.chunk_by(|&(name, _)| name) {
@@ -101,7 +101,7 @@ impl Prompts {
                 let path = dir.join(name);
                 let since = since(earlier.remove(id), &path);
                 // The views are those in which it has just seemed due.
-                match prove(Some(since), &|proof| proof.resolve(dir).is_some()) {
+                match prove(Some(since), &|proof| proof.outputs(dir).is_some()) {
                     Some(true) => generations.push(*id),
                     _ => _ = self.files.insert(*id, (since, path)),
                 }

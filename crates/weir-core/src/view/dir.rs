@@ -48,6 +48,10 @@ pub struct Lacks {
 }
 
 impl Lacks {
+    pub(crate) fn of(name: &Name) -> Self {
+        Self { names: vec![name.clone()], ..Self::default() }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.names.is_empty() && !self.members && !self.all
     }
@@ -137,7 +141,7 @@ impl DirView {
         self.entries.has_forgotten(name)
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 

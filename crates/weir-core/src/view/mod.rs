@@ -296,7 +296,7 @@ impl Views {
             let (from, changes) = match (topic, from.and_then(|from| view.dir.since(from))) {
                 (Topic::Dir(_), Some(changes)) => (from, changes),
                 _ if from == Some(to) => (from, Vec::new()),
-                (Topic::Dir(_) | Topic::Members(_), _) => (None, view.dir.contents()),
+                (Topic::Dir(_) | Topic::Members(_) | Topic::Outputs(_), _) => (None, view.dir.contents()),
                 (Topic::Roster, _) => (None, self.roster.snapshot()),
             };
             view.feed.send(child, Arc::new(Update::new(from, to, changes)), 0, out);
@@ -312,17 +312,17 @@ impl Views {
                 .send(from, Body::Leader(topic.group(), ToLeader::Unlisten(dir, notice.serial)));
         };
         let Some(part) = &mut view.part else { return };
-        let before = (part.is_fresh(out), part.dir.is_known_empty());
+        let before = (part.is_fresh(out), part.dir.is_known_empty(), part.loaded_names());
         let changed = (part.version, part.members_at) != (Some(notice.to), notice.members_at);
         if !part.admits(from, &notice, out) {
             return self.seeking.extend(part.is_due().then_some(topic));
         }
         // Whoever has found it empty expects to hear of every name.
-        let is_whole_news = before != (true, notice.is_empty);
+        let is_whole_news = before != (true, notice.is_empty, notice.names);
         let news =
             News { dir, changes: &notice.changes, version: notice.to, is_whole_news, changed };
         news.apply(&mut part.dir, &mut self.open_files, out);
-        if notice.from.is_none() {
+        if notice.from.is_none() || before.2 != notice.names {
             recall(&self.old_sizes, dir, &mut part.dir);
         }
         view.release(out);
@@ -366,6 +366,7 @@ impl Views {
                     out.emit(Effect::DirChanged { dir, wholly: false });
                 }
             }
+            Topic::Outputs(_) => _ = view.dir.apply(&update.changes, update.to, out.wall_ns, |_| {}),
             Topic::Dir(dir) => {
                 let part = view.part.take_if(|part| part.version <= Some(update.to));
                 let is_whole_news = part.is_some() || !was_fresh && view.feed.is_fresh(out);
@@ -449,7 +450,7 @@ impl Views {
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
                 || out.since(view.used_at) < limit;
-            if let (false, Topic::Dir(dir) | Topic::Members(dir)) = (is_used, topic) {
+            if let (false, Topic::Dir(dir) | Topic::Members(dir) | Topic::Outputs(dir)) = (is_used, topic) {
                 let (shown, is_whole) =
                     (view.shown(), topic == Topic::Dir(dir) && view.part.is_none());
                 self.old_sizes.retain(|&(of, id, _)| of != dir || !is_whole && !shown.has_size(id));

@@ -4,6 +4,7 @@
 //! square of the cluster. So the node *listens* for its names at the shard's leader, which sends it *notices*.
 //! Each notice leaves the part exactly as the log had it at one version.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::dir::DirView;
@@ -118,15 +119,15 @@ impl Part {
 
     /// Whether `notice` leads on from this version, or replaces it. If so its changes must be applied.
     pub fn admits(&mut self, from: NodeId, notice: &Notice, out: &Outbox) -> bool {
-        let is_answer =
-            notice.from.is_none() && (self.loaded..=self.asked).contains(&notice.serial);
-        let leads_on = notice.serial == self.loaded && notice.from == self.version;
+        let is_own = (self.loaded..=self.asked).contains(&notice.serial);
+        let leads_on = (notice.from, notice.names_before) == (self.version, self.loaded_names());
         if Some(notice.to) < self.version {
             return false;
         }
-        if !is_answer && !leads_on {
+        if !is_own || notice.from.is_some() && !leads_on {
             // One has been missed, or the leader has taken an old request for the last.
-            if self.is_open() && Some(notice.to) > self.version {
+            let is_awaited = self.is_open() || notice.serial == self.asked;
+            if is_awaited && (Some(notice.to) > self.version || notice.names > self.loaded_names()) {
                 self.listen_again();
             }
             return false;
@@ -134,11 +135,15 @@ impl Part {
         if notice.serial == self.asked && matches!(self.line, Line::Asked { .. }) {
             self.line = Line::Open { leader: from };
         }
-        let names = self.names.get(..notice.names).filter(|_| is_answer);
+        let names = self.names.get(self.loaded_names()..notice.names);
         self.dir.set_scope(names, notice.is_empty);
         (self.loaded, self.version) = (notice.serial, Some(notice.to));
         (self.vouched_at, self.members_at) = (Some(out.now), notice.members_at);
         true
+    }
+
+    pub fn loaded_names(&self) -> usize {
+        self.dir.known_names().map_or(0, BTreeSet::len)
     }
 
     pub fn has_lacked_members_too_long(&self, out: &Outbox) -> bool {

@@ -83,17 +83,29 @@ impl<'a> Proof<'a> {
     }
 
     /// The directory at `path`, if it exists and the views on the way are loaded.
-    pub fn resolve(&mut self, path: &[u8]) -> Option<&DirView> {
+    fn resolve(&mut self, path: &[u8]) -> Option<DirId> {
         let mut dir = DirId::ROOT;
         for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
             let Kind::Dir(child) = self.directory(dir)?.get(name)?.kind else { return None };
             dir = child;
         }
-        self.directory(dir)
+        Some(dir)
+    }
+
+    /// A view that has the committed files of the directory at `path`, and perhaps no others.
+    pub fn outputs(&mut self, path: &[u8]) -> Option<&DirView> {
+        let dir = self.resolve(path)?;
+        if self.views.views.get(&Topic::Dir(dir)).is_some_and(|view| view.feed.is_wanted()) {
+            return self.directory(dir);
+        }
+        self.rest_on(Topic::Outputs(dir));
+        let view = self.views.view(Topic::Outputs(dir), self.out);
+        view.feed.is_fresh(self.out).then_some(&view.dir)
     }
 
     pub fn entry(&mut self, dir: &[u8], name: &[u8]) -> Option<Entry> {
-        self.resolve(dir)?.get(name)
+        let dir = self.resolve(dir)?;
+        self.directory(dir)?.get(name)
     }
 
     /// Whether `path` is a committed file or a fired directory. Only a waiter can tell whether a link or a restored

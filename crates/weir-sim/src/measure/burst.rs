@@ -152,7 +152,13 @@ impl Server {
 
     /// Makes the folder if need be, and looks the name up first, as the kernel does.
     async fn create_in(&self, top: &str, scan: usize, name: String) -> GenId {
-        let dir = self.scan_dir(top, &format!("{scan:04}")).await;
+        let made = self.make_dirs(&format!("{top}/{scan:04}")).await;
+        let dir = match made {
+            Ok(dir) => dir,
+            Err(_) => self.find_dir(top, &format!("{scan:04}")).await,
+        };
+        self.core(|core, now| core.will_look_up(now, dir, &name[..].into()));
+        self.first_use(dir).await;
         self.look(dir, |view| view.get(name.as_bytes())).await;
         self.create_new(dir, name).await
     }

@@ -190,12 +190,12 @@ impl Server {
     }
 
     /// As a task's first use of a directory does.
-    async fn first_use(&self, dir: DirId) {
+    pub(super) async fn first_use(&self, dir: DirId) {
         self.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await.expect("it is a member");
     }
 
     /// `mkdir -p`, which all but one node lose.
-    pub(super) async fn scan_dir(&self, top: &str, name: &str) -> DirId {
+    async fn scan_dir(&self, top: &str, name: &str) -> DirId {
         let dir = match self.make_dirs(&format!("{top}/{name}")).await {
             Ok(dir) => dir,
             Err(_) => return self.await_dir(top, name).await,
@@ -205,6 +205,12 @@ impl Server {
     }
 
     pub(super) async fn await_dir(&self, top: &str, name: &str) -> DirId {
+        let dir = self.find_dir(top, name).await;
+        self.first_use(dir).await;
+        dir
+    }
+
+    pub(super) async fn find_dir(&self, top: &str, name: &str) -> DirId {
         let mut dir = DirId::ROOT;
         for name in [top, name] {
             let found = self.wait_for(dir, |view| match view.get(name.as_bytes())?.kind {
@@ -213,7 +219,6 @@ impl Server {
             });
             dir = found.await;
         }
-        self.first_use(dir).await;
         dir
     }
 
