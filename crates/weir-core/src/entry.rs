@@ -786,3 +786,38 @@ impl Tally {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::encoding::{load, store};
+
+    type Change = fn(&mut Generation);
+
+    #[test]
+    fn a_generation_is_encoded_up_to_its_last_field_that_is_set() {
+        let id = GenId { home: Incarnation::new(NodeId(1), 2), serial: 3 };
+        let mut generation = Generation::growing(id, Shape::default(), None);
+        let changes: [(usize, Change); 12] = [
+            (6, |it| it.saved = true),
+            (8, |it| it.twins = vec![it.id]),
+            (11, |it| it.outdated = vec![it.id; 2]),
+            (16, |it| it.number = 4),
+            (18, |it| it.predates_keep = true),
+            (19, |it| it.left_in = 5),
+            (20, |it| it.made_from = vec![crate::MadeFrom::new(b"a", b"b", it.id)]),
+            (21, |it| it.has_moved = true),
+            (24, |it| it.start_bytes = 6),
+            (25, |it| it.past_paths = vec![7]),
+            (27, |it| it.is_left_out = true),
+            (30, |it| it.dates.named_at = 8),
+        ];
+        for (fields, change) in changes {
+            change(&mut generation);
+            let bytes = store(&generation);
+            assert_eq!(load(&bytes), Ok(generation.clone()));
+            assert_eq!(load::<Vec<serde::de::IgnoredAny>>(&bytes).unwrap().len(), fields);
+        }
+    }
+}

@@ -738,6 +738,8 @@ pub enum Query {
     Split(crate::SplitId, crate::SplitQuery),
     /// Answered with [`Outcome::Scans`].
     Scans(ShardId, crate::ScanQuery),
+    /// The least number that a later [`RootOp::Tick`] can give, in [`Outcome::Numbers`]. All earlier ones gave less.
+    NextTick,
 }
 
 /// How a request ended.
@@ -984,6 +986,7 @@ impl Request {
             Self::Root(_)
             | Self::Query(
                 Query::Steps
+                | Query::NextTick
                 | Query::Attempt(_)
                 | Query::Maker(_)
                 | Query::OwnEnd(_)

@@ -53,7 +53,9 @@ impl Node {
             let deadline = self.0.shell.with(|state, now| self.poll(state, now, &mut chores));
             self.carry_out(&mut chores);
             // The links share this thread. What a poll has queued must leave before the next one holds them up.
-            if deadline <= clock::steady() || self.0.shell.poll_due.notified().now_or_never().is_some() {
+            if deadline <= clock::steady()
+                || self.0.shell.poll_due.notified().now_or_never().is_some()
+            {
                 tokio::task::yield_now().await;
                 continue;
             }

@@ -124,7 +124,7 @@ impl Node {
 
         let to_core = shell.clone();
         let tell = move |input| to_core.input_later(input);
-        let catalog = tasks.on_one_thread("catalog")?;
+        let catalog = tasks.on_one_urgent_thread("catalog")?;
         let links = Links::new(net.clone(), Lane::Catalog, catalog.clone(), tell.clone());
         let standby = StandbyThread::start(shell.clone(), net.clone(), &tasks)?;
         let persisted = move |batch| tell(Input::Persisted { batch });

@@ -19,7 +19,7 @@ pub(crate) struct StandbyThread {
 
 impl StandbyThread {
     pub fn start(shell: Arc<Shell>, net: Net, tasks: &Tasks) -> io::Result<Arc<Self>> {
-        let tasks = tasks.on_one_thread("standby")?;
+        let tasks = tasks.on_one_urgent_thread("standby")?;
         let thread = Arc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
             // A link that breaks is the core's business, and it has links of its own to tell it.

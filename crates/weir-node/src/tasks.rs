@@ -33,6 +33,11 @@ impl Tasks {
         Ok(tasks)
     }
 
+    /// The same, for a thread that [goes first](go_first).
+    pub fn on_one_urgent_thread(&self, name: &str) -> std::io::Result<Self> {
+        self.on_one_thread(name).inspect(|tasks| tasks.spawn(async { go_first() }))
+    }
+
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         if !self.stopping.is_cancelled() {
             let work = self.stopping.clone().run_until_cancelled_owned(work);
@@ -45,4 +50,10 @@ impl Tasks {
         self.running.close();
         self.running.wait().await;
     }
+}
+
+/// Puts this thread ahead of its host's programs, which are busiest just when all nodes wait for the catalog.
+/// Linux lets root do so, and a user with `RLIMIT_NICE`. See journal/where-a-burst-waits.md.
+pub(crate) fn go_first() {
+    _ = rustix::process::nice(-10);
 }

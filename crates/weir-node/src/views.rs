@@ -65,6 +65,17 @@ impl Node {
         self.0.shell.with(|state, now| state.core.will_look_up(now, dir, name));
     }
 
+    /// See [`weir_core::Core::members_so_far`].
+    pub(crate) fn members_so_far(&self, dir: DirId) -> Option<(u64, DirView)> {
+        let (members, has_unsent) = self.0.shell.with(|state, now| {
+            (state.core.members_so_far(now, dir), state.core.has_unsent_watches())
+        });
+        if has_unsent {
+            self.0.shell.poll_due.notify_one();
+        }
+        members
+    }
+
     /// Keeps a directory's view loaded while the result lives.
     pub fn keep_view(&self, dir: DirId) -> Changes {
         self.0.shell.watch(dir, Interest::Name(Name::default()))

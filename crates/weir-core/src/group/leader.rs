@@ -428,6 +428,9 @@ impl Leader {
         around: &Around<'_>,
     ) -> Answer {
         match (&ask.request, &machine.state, ask.sender) {
+            (Request::Query(Query::NextTick), State::Root(_), _) => {
+                Ok(Outcome::Numbers(vec![machine.clock + 1]))
+            }
             (Request::Query(Query::Steps), State::Root(root), _) => {
                 Ok(Outcome::Steps(root.step_reports()))
             }

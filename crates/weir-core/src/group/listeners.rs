@@ -60,7 +60,8 @@ impl Listeners {
         let Listen { dir, serial, mut names, is_repeat } = listen;
         names.truncate(MOST_NAMES);
         let audience = self.dirs.entry(dir).or_default();
-        let adds = |it: &Listener| serial == it.serial.wrapping_add(1) && names.starts_with(&it.names);
+        let adds =
+            |it: &Listener| serial == it.serial.wrapping_add(1) && names.starts_with(&it.names);
         if is_repeat || !audience.listeners.get(&node).is_some_and(adds) {
             audience.remove(node);
         }
@@ -161,7 +162,8 @@ impl Listeners {
                 }
                 changes.extend((from != Some(to)).then(|| Change::Info(info.clone())));
                 audience.grown.remove(&node);
-                let notice = Notice { serial, names, names_before, from, to, changes, is_empty, members_at };
+                let notice =
+                    Notice { serial, names, names_before, from, to, changes, is_empty, members_at };
                 out.send(node, Body::View(Topic::Dir(dir), ToView::Notice(notice.into())));
             }
         }

@@ -119,7 +119,9 @@ impl Machine {
     pub fn version(&self, topic: Topic) -> u64 {
         match (&self.state, topic) {
             (State::Root(root), _) => root.version,
-            (State::Shard(shard), Topic::Dir(dir) | Topic::Members(dir) | Topic::Outputs(dir)) => shard.version(dir),
+            (State::Shard(shard), Topic::Dir(dir) | Topic::Members(dir) | Topic::Outputs(dir)) => {
+                shard.version(dir)
+            }
             (State::Shard(_), Topic::Roster) => 0,
         }
     }

@@ -131,7 +131,9 @@ impl Publisher {
         match change {
             Change::Entry(name, entry) => {
                 published.paces[1] += 1;
-                published.changes.push(Change::Entry(name.clone(), entry.clone().filter(|it| is_committed(it))));
+                published
+                    .changes
+                    .push(Change::Entry(name.clone(), entry.clone().filter(|it| is_committed(it))));
             }
             Change::Entries(_) => published.changes = vec![change.clone()],
             // Only its version counts, which a proof waits for.

@@ -205,6 +205,12 @@ impl Core {
         self.send_for(dir, crate::Lacks::of(name));
     }
 
+    /// For a guess at which names a pattern matches. [`Effect::DirChanged`] follows each new version.
+    pub fn members_so_far(&mut self, now: Now, dir: DirId) -> Option<(u64, DirView)> {
+        self.out.set_time(now);
+        self.views.members_so_far(dir, &self.out)
+    }
+
     /// Whether a look has left something to send, and so calls for a poll.
     pub fn has_unsent_watches(&self) -> bool {
         self.views.is_seeking()

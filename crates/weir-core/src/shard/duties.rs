@@ -119,7 +119,8 @@ impl Duties {
         let mut changes = Vec::new();
         for (name, entry) in names.iter().filter_map(|it| Some((it, shard.entry(dir, it).ok()?))) {
             let size = self.size_of(&entry);
-            changes.extend([Change::Entry(name.clone(), Some(entry.into()))].into_iter().chain(size));
+            changes
+                .extend([Change::Entry(name.clone(), Some(entry.into()))].into_iter().chain(size));
         }
         changes
     }

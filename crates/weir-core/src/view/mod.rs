@@ -170,6 +170,12 @@ impl Views {
         view.is_fresh(out).then(|| view.shown())
     }
 
+    /// The members as far as this node has heard of them, with their version. They may trail the directory.
+    pub fn members_so_far(&mut self, dir: DirId, out: &Outbox) -> Option<(u64, DirView)> {
+        let listed = self.view(Topic::Members(dir), out);
+        Some((listed.feed.version?, listed.dir.snapshot()))
+    }
+
     /// Sends for what a look has lacked. True if that is nothing, and so its result holds.
     pub fn send_for(&mut self, dir: DirId, lacks: Lacks, out: &Outbox) -> bool {
         let (topic, holds) = (Topic::Dir(dir), lacks.is_empty());
@@ -296,7 +302,9 @@ impl Views {
             let (from, changes) = match (topic, from.and_then(|from| view.dir.since(from))) {
                 (Topic::Dir(_), Some(changes)) => (from, changes),
                 _ if from == Some(to) => (from, Vec::new()),
-                (Topic::Dir(_) | Topic::Members(_) | Topic::Outputs(_), _) => (None, view.dir.contents()),
+                (Topic::Dir(_) | Topic::Members(_) | Topic::Outputs(_), _) => {
+                    (None, view.dir.contents())
+                }
                 (Topic::Roster, _) => (None, self.roster.snapshot()),
             };
             view.feed.send(child, Arc::new(Update::new(from, to, changes)), 0, out);
@@ -314,8 +322,10 @@ impl Views {
         let Some(part) = &mut view.part else { return };
         let before = (part.is_fresh(out), part.dir.is_known_empty(), part.loaded_names());
         let changed = (part.version, part.members_at) != (Some(notice.to), notice.members_at);
-        if !part.admits(from, &notice, out) {
-            return self.seeking.extend(part.is_due().then_some(topic));
+        let is_admitted = part.admits(from, &notice, out);
+        self.seeking.extend(part.is_due().then_some(topic));
+        if !is_admitted {
+            return;
         }
         // Whoever has found it empty expects to hear of every name.
         let is_whole_news = before != (true, notice.is_empty, notice.names);
@@ -366,7 +376,9 @@ impl Views {
                     out.emit(Effect::DirChanged { dir, wholly: false });
                 }
             }
-            Topic::Outputs(_) => _ = view.dir.apply(&update.changes, update.to, out.wall_ns, |_| {}),
+            Topic::Outputs(_) => {
+                _ = view.dir.apply(&update.changes, update.to, out.wall_ns, |_| {})
+            }
             Topic::Dir(dir) => {
                 let part = view.part.take_if(|part| part.version <= Some(update.to));
                 let is_whole_news = part.is_some() || !was_fresh && view.feed.is_fresh(out);
@@ -450,7 +462,9 @@ impl Views {
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
                 || out.since(view.used_at) < limit;
-            if let (false, Topic::Dir(dir) | Topic::Members(dir) | Topic::Outputs(dir)) = (is_used, topic) {
+            if let (false, Topic::Dir(dir) | Topic::Members(dir) | Topic::Outputs(dir)) =
+                (is_used, topic)
+            {
                 let (shown, is_whole) =
                     (view.shown(), topic == Topic::Dir(dir) && view.part.is_none());
                 self.old_sizes.retain(|&(of, id, _)| of != dir || !is_whole && !shown.has_size(id));

@@ -84,11 +84,16 @@ impl Part {
         let has_room = self.names.len() < MOST_NAMES;
         if has_room {
             self.names.push(name);
-            if !self.is_due() {
-                self.line = Line::Due { is_repeat: false };
-            }
+            self.ask_for_more();
         }
         has_room
+    }
+
+    /// Names that are wanted while a request is out share the next one.
+    fn ask_for_more(&mut self) {
+        if self.is_open() && self.names.len() > self.loaded_names() {
+            self.line = Line::Due { is_repeat: false };
+        }
     }
 
     /// What it has asked, or been sent, may have been lost.
@@ -127,7 +132,8 @@ impl Part {
         if !is_own || notice.from.is_some() && !leads_on {
             // One has been missed, or the leader has taken an old request for the last.
             let is_awaited = self.is_open() || notice.serial == self.asked;
-            if is_awaited && (Some(notice.to) > self.version || notice.names > self.loaded_names()) {
+            if is_awaited && (Some(notice.to) > self.version || notice.names > self.loaded_names())
+            {
                 self.listen_again();
             }
             return false;
@@ -139,6 +145,7 @@ impl Part {
         self.dir.set_scope(names, notice.is_empty);
         (self.loaded, self.version) = (notice.serial, Some(notice.to));
         (self.vouched_at, self.members_at) = (Some(out.now), notice.members_at);
+        self.ask_for_more();
         true
     }
 

@@ -1,7 +1,7 @@
 //! What the log is told for `keep = { until = … }`.
 
 use weir_core::{
-    Dates, GenId, Generation, MadeFrom, Name, Outcome, Refusal, Request, RootOp, ShardOp,
+    Dates, GenId, Generation, MadeFrom, Name, Outcome, Query, Refusal, Request, RootOp, ShardOp,
 };
 
 use crate::awaiting::{Walk, walk};
@@ -24,13 +24,26 @@ impl<H: Host> Fs<H> {
         if !self.dates_files() || self.pipeline().any_version_kept_until(path).is_none() {
             return Ok(());
         }
-        self.log_dates(kept, Dates { named_at: self.tick().await?, ..Dates::default() }).await
+        let named_at = self.number(Request::Query(Query::NextTick)).await?;
+        self.log_dates(kept, Dates { named_at, ..Dates::default() }).await
+    }
+
+    /// Keeps `earlier`, which were committed at the path that `kept` is kept until, from freeing it.
+    pub async fn outdate(&self, kept: GenId, earlier: Vec<GenId>) -> Result<(), Refusal> {
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        self.call(Request::Shard(kept.shard(), ShardOp::Outdate(kept, earlier))).await.map(drop)
     }
 
     /// Comes before a commit. Any file may be renamed later to a path that others are kept until.
     /// It gives `None` if files need no dates.
     pub async fn date_now(&self) -> Result<Option<u64>, Refusal> {
-        if self.dates_files() { self.tick().await.map(Some) } else { Ok(None) }
+        if self.dates_files() {
+            self.number(Request::Root(RootOp::Tick)).await.map(Some)
+        } else {
+            Ok(None)
+        }
     }
 
     /// Logs that date. Until then, `file` frees nothing under `any_version`.
@@ -52,8 +65,8 @@ impl<H: Host> Fs<H> {
         self.pipeline().files.iter().any(|rule| rule.any_version)
     }
 
-    async fn tick(&self) -> Result<u64, Refusal> {
-        match self.call(Request::Root(RootOp::Tick)).await? {
+    async fn number(&self, request: Request) -> Result<u64, Refusal> {
+        match self.call(request).await? {
             Outcome::Numbers(numbers) if numbers.len() == 1 => Ok(numbers[0]),
             _ => Err(Refusal::Invalid("the catalog did not give a number".into())),
         }

@@ -13,6 +13,7 @@
 mod asking;
 mod guessing;
 mod habits;
+mod matches;
 mod plan;
 mod room;
 mod watch;

@@ -14,6 +14,7 @@ use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, S
 use weir_rules::{DirCommit, Pattern};
 
 use super::Gatherer;
+use super::matches::Matches;
 
 /// How often a directory that has fired is checked for being done with.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -94,15 +95,28 @@ impl Watch {
     async fn follow(mut self) {
         let node = self.gatherer.0.node.clone();
         let (mut changes, mut names) = (node.changed_names(self.dir), None::<Vec<Name>>);
-        let (only, mut idle) = (self.wanted.only_names(), (0, Instant::now()));
+        let (mut only, mut idle) = (self.wanted.only_names(), (0, Instant::now()));
+        let mut matches = match &self.wanted {
+            Wanted::Matching(pattern, path) if only.is_none() && !pattern.matches(path) => {
+                Some(Matches::new(pattern.clone(), path.clone()))
+            }
+            _ => None,
+        };
         loop {
+            if let Some(known) = &mut matches {
+                let found = known.find(&node, self.dir).await;
+                names = names.filter(|_| found == only);
+                only = found;
+                matches.take_if(|_| only.is_none());
+            }
             let info = match &only {
                 Some(only) => self.note_only(only, names).await,
                 None => self.note_any(&node.look(self.dir, DirView::snapshot).await, names),
             };
             self.ask_for_growing(&info);
             self.gatherer.keep_asking();
-            if !info.exists || self.is_done(info.fired, &mut idle) {
+            let is_final = info.fired && matches.as_ref().is_none_or(|it| it.is_final);
+            if !info.exists || self.is_done(is_final, &mut idle) {
                 return;
             }
             let rest = if self.unasked.is_empty() { CHECK_EVERY } else { SETTLE };

@@ -160,6 +160,7 @@ impl Log {
 
 impl Shared {
     fn run(&self, mut writer: LogWriter, persisted: impl Fn(u64)) {
+        crate::tasks::go_first();
         let mut retry_at = Instant::now() + RETRY_EVERY;
         let mut unacknowledged = None;
         loop {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use weir_core::{DirView, Meta, Name, Refusal};
 use weir_sim::measure::{self, scans};
-use weir_sim::world::{Cost, Server};
+use weir_sim::world::{Cost, Server, Traffic};
 
 use super::*;
 
@@ -177,4 +177,56 @@ fn scan(nodes: u16) -> scans::Scan {
 fn a_scan_of_four_times_the_nodes_costs_each_less_than_half_as_much_again() {
     let [small, large] = [40, 160].map(scan);
     assert!(large.bytes * 2 < small.bytes * 3, "{small:?} {large:?}");
+}
+
+/// What the last node sends and receives while `look_up` runs there, in a scan of 30 files.
+fn traffic_of(look_up: impl AsyncFnOnce(&Server, DirId, Vec<Name>) + 'static) -> Traffic {
+    let traffic = Rc::new(Cell::new(Traffic::default()));
+    let noted = traffic.clone();
+    healthy(0, 12, async move |night| {
+        let (writer, reader) = (night.operator(), on(night, NodeId(11)));
+        let dir = writer.make_dirs("scan").await.unwrap();
+        let names = Vec::from_iter((0..30).map(|nth| name(format!("{nth:0200}"))));
+        for name in &names {
+            write(&writer, dir, name.clone()).await;
+        }
+        reader.look(dir, |_| ()).await;
+        assert!(
+            !reader.core(|core, _| core
+                .roster()
+                .replicas
+                .values()
+                .flatten()
+                .any(|&it| it == NodeId(11)))
+        );
+        night.sim.world().network.traffic.clear();
+        look_up(&reader, dir, names).await;
+        noted.set(night.sim.world().network.traffic[&NodeId(11)]);
+    });
+    traffic.get()
+}
+
+#[test]
+fn a_new_name_brings_no_entry_of_the_others_again() {
+    let traffic = traffic_of(async |reader, dir, names| {
+        for name in names {
+            assert!(reader.look(dir, |view| view.get(&name)).await.is_some());
+        }
+    });
+    // Its requests repeat their names, which takes 95 kB. The answers took as much again.
+    assert!(traffic.bytes < 120_000, "{traffic:?}");
+}
+
+#[test]
+fn names_that_are_wanted_within_a_round_trip_share_a_request() {
+    let traffic = traffic_of(async |reader, dir, names| {
+        for name in &names {
+            reader.core(|core, now| core.will_look_up(now, dir, name));
+            reader.sim.sleep(measure::ROUND_TRIP / 50).await;
+        }
+        assert!(
+            reader.look(dir, |view| names.iter().filter_map(|it| view.get(it)).count() == 30).await
+        );
+    });
+    assert!(traffic.messages <= 8, "{traffic:?}");
 }

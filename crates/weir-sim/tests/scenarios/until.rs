@@ -1,6 +1,7 @@
 //! Under `keep = { until = … }`, a commit frees the versions that it was made from, and nothing else does.
 
 use weir_core::{GenId, MadeFrom, Name, ShardOp, State, Upkeep};
+use weir_fs::Host;
 use weir_sim::world::Server;
 
 use super::*;
@@ -110,6 +111,37 @@ fn a_folder_that_has_forgotten_freed_names_may_not_move_into_a_store() {
         assert!(!may_move(raw, "out/z").await && !may_move(raw, "out/z/c").await);
         assert!(!may_move(DirId::ROOT, "out/z").await);
         assert!(may_move(raw, "old").await && may_move(cal, "out/z").await);
+    });
+    ended.unwrap_or_else(|broken| panic!("{broken}"));
+}
+
+#[test]
+fn a_burst_of_outputs_frees_its_inputs_though_no_node_takes_their_whole_view() {
+    const FILES: usize = 300;
+    let rules = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }, { path = "cal/*" }]"#;
+    let ended = Sim::run(weir_sim::measure::setup(0, 9, rules), async |sim| {
+        let night = Night::new(sim, 0);
+        night.start_all().await;
+        night.recover().await;
+        let (operator, mut inputs) = (night.operator(), Vec::new());
+        let raw = operator.make_dirs("raw").await.unwrap();
+        let cal = operator.make_dirs("cal").await.unwrap();
+        for name in (0..FILES).map(|nth| Name::from(&nth.to_string()[..])) {
+            inputs.push((write(&operator, raw, &name).await, name));
+        }
+        for (input, name) in inputs.iter().cloned() {
+            let made_from = vec![MadeFrom::new(&path("cal", &name), &path("raw", &name), input)];
+            let id = operator.create(cal, name, Over::Nothing, None).await.unwrap();
+            operator.commit_made_from(id, made_from).await.unwrap();
+        }
+        night.sim.sleep(ms(2000)).await;
+        for (nth, (input, _)) in inputs.into_iter().enumerate() {
+            let state = operator.fs().locate(input).await.unwrap().generation.state;
+            assert!(matches!(state, State::Freed(_)), "{nth}");
+        }
+        for pid in night.sim.with(|world| world.pids()) {
+            assert!(night.sim.server(pid).look(cal, |view| view.known_names().is_some()).await);
+        }
     });
     ended.unwrap_or_else(|broken| panic!("{broken}"));
 }

@@ -11,7 +11,7 @@ fn start_six() -> Cluster {
     Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).nodes(6).memory("1GiB").start()
 }
 
-fn received_bytes(cluster: &Cluster, node: usize) -> u64 {
+pub fn received_bytes(cluster: &Cluster, node: usize) -> u64 {
     cluster.status().nodes[node].more["received_bytes"].as_u64().unwrap()
 }
 

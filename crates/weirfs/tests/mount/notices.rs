@@ -40,6 +40,27 @@ fn chunks(node: usize, step: usize) -> Vec<usize> {
 }
 
 #[test]
+fn a_wildcard_gathers_its_files_without_the_whole_directory() {
+    let cluster = start();
+    for node in 0..3 {
+        let names = format!("$(seq {} 3 54)", 10 + node);
+        let write = format!(
+            "mkdir -p cal/s; for n in {names}; do head -c 100000 /dev/zero > cal/s/$n.vis; done"
+        );
+        cluster.task(node, "calibrate", &write).succeeds();
+    }
+    let received = |node| super::gathering::received_bytes(&cluster, node);
+    let before = received(NODES - 1);
+    let mut command = cluster.weir_command(Some(NODES - 1));
+    command.args(["run", "--step", "image", "--node", cluster.name(NODES - 1)]);
+    command.args(["--will-read", "cal/s/[23]*.vis", "--", "bash", "-c", "read -r"]);
+    let rank = cluster.spawn(command);
+    wait_until("the files to be gathered", || received(NODES - 1) >= before + 500_000);
+    finish(rank);
+    assert_eq!(cluster.logs().matches("a program needs the whole view").count(), 0);
+}
+
+#[test]
 fn no_program_of_a_scan_needs_a_whole_directory_and_each_rank_lists_it_all() {
     let cluster = start();
     let ranks = Vec::from_iter((0..NODES).map(|node| {

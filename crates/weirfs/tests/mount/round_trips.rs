@@ -11,7 +11,11 @@ const RULES: &str = r#"files = [
 ]"#;
 
 fn start() -> Cluster {
-    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), RULES);
+    start_with(RULES)
+}
+
+fn start_with(rules: &str) -> Cluster {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), rules);
     let cluster = builder.env("WEIR_LOG", "warn,weir_core::client=trace").start();
     cluster.shell(0, "mkdir raw cal").succeeds();
     cluster
@@ -73,4 +77,15 @@ fn the_catalog_is_not_asked_who_holds_an_input_that_is_in_memory() {
     requests(&cluster, r#"open(f"cal/{n}", "w").write(open(f"raw/{n}").read())"#);
     let asked = cluster.logs().matches("Query(Locate(").count();
     assert!(asked < 10, "{asked}");
+}
+
+#[test]
+fn a_file_that_any_version_frees_logs_one_tick_and_that_for_its_commit() {
+    let rules = r#"files = [
+        { path = "raw/*", commit = "close", keep = { until = "cal/all", any_version = true } },
+        { path = "cal/all", writer = "cal" },
+    ]"#;
+    let cluster = start_with(rules);
+    requests(&cluster, r#"open(f"raw/{n}", "w").write("x")"#);
+    assert_eq!(cluster.logs().matches("Root(Tick)").count(), 10);
 }

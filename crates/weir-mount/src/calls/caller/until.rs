@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use weir_core::{Entry, GenId, Kind, Name, Request, ShardOp, State, Taken};
+use weir_core::{Entry, GenId, Kind, Name, State, Taken};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -43,20 +43,6 @@ pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> R
     }
 }
 
-/// Keeps `earlier`, which is from [`outdated`], from freeing `kept`.
-pub(crate) async fn outdate(
-    call: &Call,
-    at: &Place,
-    kept: GenId,
-    earlier: Vec<GenId>,
-) -> Result<()> {
-    if earlier.is_empty() {
-        return Ok(());
-    }
-    let outdate = call.fs.node.call(Request::Shard(kept.shard(), ShardOp::Outdate(kept, earlier)));
-    call.logged(&at.path, outdate).await?.map(drop).map_err(|it| Why::from(it).at(&at.path))
-}
-
 /// Comes before `entry` is renamed, with all that is below it.
 pub(super) async fn will_rename(
     call: &Call,
@@ -89,7 +75,11 @@ pub(super) async fn will_rename(
         call.wait(&from.path, Awaited::Cluster, walked).await?;
     }
     for (id, output, from, path) in files {
-        outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
+        let earlier = outdated(call, &path, Some(&from)).await?;
+        if !earlier.is_empty() {
+            let logged = call.logged(&to.path, node.outdate(id, earlier)).await?;
+            logged.map_err(|refusal| Why::from(refusal).at(&to.path))?;
+        }
         let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
         if awaited(&path) != awaited(&from) {
             let dated = call.logged(&to.path, node.date_name(id, &path)).await?;

@@ -239,14 +239,19 @@ pub(crate) async fn start(
             }
             node.date_name(hold.growing().id, path).await
         };
-        call.logged(path, Box::pin(dated)).await?.map_err(|refusal| Why::from(refusal).at(path))?;
-        let mut outdated = match outdated {
-            Some(outdated) => outdated,
-            None => until::outdated(call, path, None).await?,
+        let outdated = async {
+            let mut outdated = match (outdated, node.pipeline().any_version_kept_until(path)) {
+                (None, Some(awaited)) => node.committed_versions(&awaited[..].into()).await,
+                (outdated, _) => outdated.unwrap_or_default(),
+            };
+            outdated.retain(|id| !inherited.contains(id));
+            outdated.extend(inherited);
+            node.outdate(hold.growing().id, outdated).await
         };
-        outdated.retain(|id| !inherited.contains(id));
-        outdated.extend(inherited);
-        until::outdate(call, place, hold.growing().id, outdated).await
+        // Side by side, they share their writes to the log.
+        let both = Box::pin(futures_util::future::join(dated, outdated));
+        let (dated, outdated) = call.logged(path, both).await?;
+        dated.and(outdated).map_err(|refusal| Why::from(refusal).at(path))
     };
     if let Err(error) = noted.await {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));
