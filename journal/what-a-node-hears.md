@@ -68,7 +68,7 @@ To ask when freeing would have one leader ask every holder of every chunk, so th
 
 ## What is left
 
-- A wildcard in `--will-read` takes the whole view. Names are matched by table, and patterns would have to be matched against every listener's.
+- A wildcard in `--will-read` took the whole view. [It no longer does](where-a-burst-waits.md#what-was-changed).
 - Each rank is still sent every member's name, so that part grows with nodes times chunks.
 - Each part has a pulse twice a second for 30 s after its last use. At a scan a second on 500 nodes, that is about 1,000 packets a second for each gateway, by arithmetic.
-- Commits are not served before creates. A scan's `mkdir` and create are no faster in the simulator, and nobody has traced why.
+- Commits are not served before creates. [That was tried, and the waits were traced](where-a-burst-waits.md).
