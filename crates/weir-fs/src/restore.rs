@@ -249,7 +249,8 @@ impl<H: Host> Fs<H> {
         if is_own && pipeline.file_rule(&found.path).is_some_and(needs_more) {
             return false;
         }
-        let rule = pipeline.dir_rule(directory).filter(|rule| rule.counts(name));
+        let rule =
+            pipeline.dir_rule(directory).filter(|rule| pipeline.counts(rule, directory, name));
         // Once its step has succeeded, a listing ends and a missing input is not awaited.
         let of_file = pipeline.file_rule(&found.path).filter(|it| !it.readers.is_empty());
         let writers = [rule.map(|it| &it.writer), of_file.map(|it| &it.writer)];

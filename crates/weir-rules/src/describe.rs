@@ -19,6 +19,9 @@ impl Display for FileRule {
         if self.read_only {
             f.write_str("; read-only")?;
         }
+        if self.diagnostic {
+            f.write_str("; diagnostic")?;
+        }
         if self.short_reads {
             f.write_str("; short reads")?;
         }

@@ -107,7 +107,8 @@ impl Pipeline {
     /// The rule of the directory that the commit of a file at `path` helps to fire, while its writer step runs.
     pub fn fired_by(&self, path: &[u8]) -> Option<&DirRule> {
         let (dir, name) = split(path);
-        self.dir_rule(dir).filter(|rule| rule.commit != DirCommit::Exit && rule.counts(name))
+        self.dir_rule(dir)
+            .filter(|rule| rule.commit != DirCommit::Exit && self.counts(rule, dir, name))
     }
 
     /// The rule under which a link at `path` stands for a folder that `step` reads, or a part of one, and that only its writer

@@ -56,7 +56,9 @@ impl Pipeline {
     /// that is another step's output, still can.
     pub fn is_kept_out_by_firing(&self, path: &[u8]) -> bool {
         let (dir, name) = split(path);
-        let Some(rule) = self.dir_rule(dir).filter(|rule| rule.counts(name)) else { return false };
+        let Some(rule) = self.dir_rule(dir).filter(|rule| self.counts(rule, dir, name)) else {
+            return false;
+        };
         // A rule that could have any name as a folder, as one with `**` does, says nothing of this one.
         let rules_in = |path: &[u8]| {
             self.writers_below(path).len() + usize::from(self.dir_rule(path).is_some())

@@ -98,6 +98,11 @@ pub struct FileRule {
     // and read for the most part. See journal/sealed-copies.md.
     /// Its readers cannot change these files, unless they are its `writer` too.
     pub read_only: bool,
+    // Off by default, since a program could take what a failed task has left for a whole result. It lets a
+    // workflow manager read a failed job's log, and gains no speed. Turn it on for logs and exit codes. See
+    // journal/diagnostic-files.md.
+    /// Once failed, it can be read by all but its listed readers. Nothing else depends on it.
+    pub diagnostic: bool,
     // Freeing is off by default, since a freed file cannot be read again. It lets a night be larger
     // than memory and spill together; no gain in speed was measured. Turn it on for files that only
     // their listed readers need. See journal/freed-names.md and journal/which-task-is-which.md.
@@ -202,6 +207,19 @@ impl Pipeline {
             top => top.is_some(),
         };
         self.files.iter().find(|rule| rule.is_store == is_store && rule.path.matches(path))
+    }
+
+    /// See [`FileRule::diagnostic`].
+    pub fn is_diagnostic(&self, path: &[u8]) -> bool {
+        self.files.iter().any(|rule| rule.diagnostic)
+            && self.file_rule(path).is_some_and(|rule| rule.diagnostic)
+    }
+
+    /// Whether a file of this name is a member of the directory at `dir`, whose rule is `rule`.
+    pub fn counts(&self, rule: &DirRule, dir: &[u8], name: &[u8]) -> bool {
+        let path = || if dir.is_empty() { name.into() } else { [dir, name].join(&b'/') };
+        rule.counts(name)
+            && !(self.files.iter().any(|it| it.diagnostic) && self.is_diagnostic(&path()))
     }
 
     /// The path whose commit frees a file at `path`.
@@ -350,8 +368,10 @@ impl Pipeline {
             by_directory().or_else(|| self.file_rule(folder)?.writer.as_deref())
         };
         let own = self.file_rule(path).and_then(|rule| rule.writer.as_deref());
-        own.or_else(|| above.map(|(end, _)| &path[..end]).chain([&[][..]]).find_map(of_folder))
-            == Some(step)
+        !self.is_diagnostic(path)
+            && own
+                .or_else(|| above.map(|(end, _)| &path[..end]).chain([&[][..]]).find_map(of_folder))
+                == Some(step)
     }
 
     /// Whether `step` is no rule's reader. What it writes may not be there to be had again.
@@ -417,7 +437,7 @@ impl DirRule {
         matches!(self.commit, DirCommit::Files { matching: None, .. })
     }
 
-    /// Whether a file of this name is a member of the directory.
+    /// Whether this is the name of a member. For a file, [`Pipeline::counts`] decides.
     pub fn counts(&self, name: &[u8]) -> bool {
         let hidden = name.starts_with(b".");
         match &self.commit {

@@ -90,6 +90,11 @@ fn file_rule() -> Value {
         "type": "boolean",
         "default": false,
     });
+    keys["diagnostic"] = json!({
+        "description": "A log: once failed, all but its listed readers can read it, and nothing depends on it.",
+        "type": "boolean",
+        "default": false,
+    });
     keys["short_reads"] = json!({
         "description": "A streaming read returns what has arrived, not its full count.",
         "type": "boolean",

@@ -66,6 +66,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
         ("poll", (!rule.poll.is_empty()).then(|| list(&rule.poll))),
         await_folders(rule.await_folders),
         ("short_reads", rule.short_reads.then(|| "true".into())),
+        ("diagnostic", rule.diagnostic.then(|| "true".into())),
         ("read_only", rule.read_only.then(|| "true".into())),
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),

@@ -138,7 +138,8 @@ impl<'a> Graph<'a> {
             }
             for output in &task.outputs {
                 let (dir, name) = output.path.split();
-                let is_member = pipeline.dir_rule(dir).is_some_and(|rule| rule.counts(name));
+                let is_member =
+                    pipeline.dir_rule(dir).is_some_and(|rule| pipeline.counts(rule, dir, name));
                 for path in [&output.path[..]].into_iter().chain(is_member.then_some(dir)) {
                     graph.writers.entry(path).or_default().push((place, output));
                 }

@@ -144,7 +144,9 @@ impl Shard {
         let Some(dir) = self.dirs.get_mut(&id).filter(|_| may_forget) else { return };
         let (count, names) = dir.entries.condensed();
         let rule = self.rules.pipeline.dir_rule(&dir.info.path);
-        let counted = rule.map_or(0, |rule| names.filter(|name| rule.counts(name)).count());
+        let counted = rule.map_or(0, |rule| {
+            names.filter(|name| self.rules.pipeline.counts(rule, &dir.info.path, name)).count()
+        });
         *dir.info.forgotten.get_or_insert(0) += counted as u64;
         dir.info.removed_at = output.version;
         self.index.forget_condensed(count);

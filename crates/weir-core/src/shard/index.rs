@@ -129,7 +129,9 @@ impl<'a> Judged<'a> {
         name: &Name,
     ) -> Self {
         let path = info.path.join(name);
-        let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
+        let is_member = pipeline
+            .dir_rule(&info.path)
+            .is_some_and(|rule| pipeline.counts(rule, &info.path, name));
         let (rule, has_name, number) = (pipeline.file_rule(&path), info.exists, info.number);
         Self { rule, path, is_member, has_name, number, pipeline, following }
     }

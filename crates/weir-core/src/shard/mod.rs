@@ -723,7 +723,8 @@ impl Shard {
         self.dirs.values().filter(|dir| !dir.entries.is_empty()).all(|Dir { info, .. }| {
             let [ours, theirs] = [ours, other].map(|pipeline| {
                 let files = pipeline.rules_in(&info.path);
-                let files = files.map(|rule| (&rule.path, &rule.keep, &rule.save_to));
+                let files =
+                    files.map(|rule| (&rule.path, &rule.keep, &rule.save_to, rule.diagnostic));
                 (Vec::from_iter(files), pipeline.dir_rule(&info.path).map(|rule| &rule.commit))
             });
             info.exists && ours == theirs
@@ -739,7 +740,8 @@ impl Shard {
             let (count, names) = dir.entries.condensed();
             self.index.add_condensed(count);
             dir.info.tally.committed = rule.map_or(0, |rule| {
-                names.filter(|name| rule.counts(name)).count() as u64
+                names.filter(|name| self.rules.pipeline.counts(rule, &dir.info.path, name)).count()
+                    as u64
                     + dir.info.forgotten.unwrap_or(0)
             });
             for (name, entry) in dir.entries.whole().iter() {

@@ -474,7 +474,9 @@ impl Shard {
                 || dir.info.fired && !dir.entries.contains(name) && !dir.has_had(name)
         });
         let rule = dir.and_then(|dir| pipeline.dir_rule(&dir.info.path));
-        let Some((dir, rule)) = dir.zip(rule.filter(|rule| rule.counts(name))) else {
+        let Some((dir, rule)) =
+            dir.zip(rule).filter(|(dir, rule)| pipeline.counts(rule, &dir.info.path, name))
+        else {
             return Ok(());
         };
         let (is_folder, by) = match op {

@@ -27,7 +27,8 @@ impl Shard {
         let rule = self.rules.pipeline.dir_rule(path);
         let Some((rule, quorum)) = rule.zip(dir.info.quorum) else { return };
         let (mut members, mut left_out) = (Members::new(), Vec::new());
-        for (name, entry) in dir.entries.iter() {
+        let is_diagnostic = |name: &Name| self.rules.pipeline.is_diagnostic(&path.join(name));
+        for (name, entry) in dir.entries.iter().filter(|(name, _)| !is_diagnostic(name)) {
             if self.is_leaving(id, &name) {
                 // It may yet stay or go. The leader asks again.
                 return;
@@ -59,7 +60,7 @@ impl Shard {
             let files = dir.entries.whole().iter().filter(|(name, entry)| {
                 entry.member().is_some()
                     && !entry.is_left_out()
-                    && rule.counts(name)
+                    && self.rules.pipeline.counts(rule, &dir.info.path, name)
                     && dir.fired_without(name)
             });
             late.extend(files.map(|(name, _)| (id, name)));

@@ -84,7 +84,7 @@ impl Shard {
     fn members(&self, dir: &Dir) -> Option<Vec<(Name, Entry)>> {
         let rule = self.rules.pipeline.dir_rule(&dir.info.path)?;
         let is_member = |(name, entry): &(Name, Entry)| {
-            rule.counts(name)
+            self.rules.pipeline.counts(rule, &dir.info.path, name)
                 && match entry.member() {
                     Some(member) => !member.is_left_out,
                     None => !matches!(rule.commit, DirCommit::Files { .. }),

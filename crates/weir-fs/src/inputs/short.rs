@@ -54,7 +54,7 @@ async fn await_verdict(call: &impl Caller, place: &Place, entry: &Entry) -> Resu
     let (node, pipeline) = (call.node(), call.node().pipeline());
     let (dir, name) = (Name::from(place.path.split().0), &place.name[..]);
     let rule = pipeline.dir_rule(&dir).filter(|rule| {
-        (rule.short.is_some() && rule.counts(name) || entry.is_left_out())
+        (rule.short.is_some() && pipeline.counts(rule, &dir, name) || entry.is_left_out())
             && call.is_step(|step| rule.is_reader(step))
             && !call.is_own(entry)
     });
@@ -116,7 +116,7 @@ pub async fn explain_missing(call: &impl Caller, path: &Name, error: Error) -> R
             return Ok(());
         }
     }
-    match note(call, id, &dir).await? && rule.counts(name) {
+    match note(call, id, &dir).await? && pipeline.counts(rule, &dir, name) {
         true => Err(LeftOut.at(path).into()),
         false => Err(error),
     }

@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use weir_core::Refusal;
 use weir_fs::open::Access;
+use weir_rules::FileRule;
 use weir_tasks::Pending;
 
 use crate::calls::signals;
@@ -24,7 +25,8 @@ pub(crate) fn report_read(fs: &Fs, tid: u32, error: &Error) -> i32 {
 
 pub(crate) fn report_open(fs: &Fs, tid: u32, access: Access, error: &Error) -> i32 {
     let harm = error.why.harm();
-    if harm != Harm::Rival || fs.callers.process(tid).task.has_kin() {
+    let is_diagnostic = || fs.node.pipeline().is_diagnostic(&error.path);
+    if harm != Harm::Rival || is_diagnostic() || fs.callers.process(tid).task.has_kin() {
         return give(fs, tid, error, harm);
     }
     let task = &fs.callers.process(tid).task;
@@ -55,6 +57,11 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         step: process.task.step.clone(),
         pid: process.pid,
     });
+    let is_listed =
+        |rule: &FileRule| process.task.step.as_ref().is_some_and(|it| rule.is_reader(it));
+    if fs.node.pipeline().file_rule(path).is_some_and(|rule| rule.diagnostic && !is_listed(rule)) {
+        return errno;
+    }
     if let Some(spared) = process.task.spared().filter(|_| errno == libc::ENODATA) {
         spared.note_freed();
     }

@@ -92,7 +92,7 @@ impl<'t> Outputs<'t> {
             _ = sealed.wait_for(|sealed| sealed.contains_key(&growing.id)) => {}
             () = growing.ended() => {}
         }
-        match growing.failure().filter(|_| !growing.is_deleted()) {
+        match growing.failure().filter(|_| !growing.is_excused()) {
             Some(why) => Err(format!("wrote {}, and {why}", growing.named.path())),
             None => Ok(()),
         }
@@ -156,7 +156,7 @@ impl<'t> Outputs<'t> {
         if self.fs.node.incarnation() != Some(self.work.task.node) {
             return Err(lost.into());
         }
-        let mut named = self.files.iter().filter(|growing| !growing.is_deleted());
+        let mut named = self.files.iter().filter(|growing| !growing.is_excused());
         let is_any_whole = named.clone().any(|it| it.failure().is_none());
         let failed = named.find_map(|it| Some(format!("{}: {}", it.named.path(), it.failure()?)));
         if !self.work.sealed.borrow().is_empty() || has_kin {

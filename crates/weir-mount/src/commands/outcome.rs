@@ -27,7 +27,7 @@ pub(super) async fn has_failed_file(
     state: &TaskState,
     growing: Vec<Arc<GrowingFile>>,
 ) -> bool {
-    for growing in growing.iter().filter(|it| !it.is_deleted()) {
+    for growing in growing.iter().filter(|it| !it.is_excused()) {
         if growing.failure().is_some() {
             growing.ended().await;
         } else if growing.fails_with_its_last_task() {
@@ -136,14 +136,17 @@ pub(super) async fn await_unfinished(
     {
         failed = report(fs, state).await.failed.first().map(ToString::to_string);
         // Nothing has taken the inputs' place.
-        if !ended.keeps_work_of(state) && !std::mem::take(read).is_empty() {
+        if !ended.keeps_work_of(state)
+            && !fs.node.pipeline().is_diagnostic(&ended.named.path())
+            && !std::mem::take(read).is_empty()
+        {
             let path = ended.named.path();
             tracing::warn!(
                 "{path} was removed or replaced before it committed, so its task's inputs stay"
             );
         }
         // The report has only the files that the task has opened itself.
-        if !ended.has_task(|it| it.key == state.key) && !ended.is_deleted() {
+        if !ended.has_task(|it| it.key == state.key) && !ended.is_excused() {
             failed = failed.or(ended.failure().map(|why| why.at(&ended.named.path()).to_string()));
         }
         holding -= usize::from(is_own);

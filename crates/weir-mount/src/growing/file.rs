@@ -276,6 +276,13 @@ impl GrowingFile {
             || self.state.borrow().growth.is_deleted()
     }
 
+    /// Whether its failure leaves its tasks as they are.
+    pub fn is_excused(&self) -> bool {
+        let is_diagnostic =
+            |table: Arc<GrowingFiles>| table.node.pipeline().is_diagnostic(&self.named.path());
+        self.is_deleted() || self.table.upgrade().is_some_and(is_diagnostic)
+    }
+
     /// Comes with each cut to nothing.
     pub fn note_emptying(&self) {
         let ended = self.writing_tasks().into_iter().filter(|task| task.is_over());

@@ -197,6 +197,10 @@ impl Output for GrowingFile {
         });
     }
 
+    fn is_excused(&self) -> bool {
+        GrowingFile::is_excused(self)
+    }
+
     fn is_deleted(&self) -> bool {
         self.is_deleted()
     }

@@ -108,12 +108,20 @@ pub(crate) struct OpenFile {
     /// That of its entry when it was opened.
     pub entry_version: u64,
     pub content: RwLock<Content>,
+    /// Set if that is a failed `diagnostic` file.
+    pub remains: OnceLock<Box<Remains>>,
     pub seen: CacheState,
     pub kernel_end: KernelEnd,
     pub overtaken: Overtaken,
     pub appends: Requests,
     pub openers: Arc<Member<Openers>>,
     pub(super) handles: Mutex<Vec<Weak<Handle>>>,
+}
+
+/// What survives of a failed generation.
+pub(crate) struct Remains {
+    pub reading: weir_node::Reading,
+    pub bytes: u64,
 }
 
 #[derive(Clone)]
@@ -200,6 +208,7 @@ impl OpenFile {
             overtaken: Overtaken::default(),
             appends: Requests::default(),
             content: content.into(),
+            remains: OnceLock::new(),
             seen: Default::default(),
         });
         file.follow();

@@ -65,6 +65,7 @@ pub(crate) trait Output: Send + Sync {
     /// `mishap` says how, if badly.
     fn task_ended(&self, mishap: Option<&str>);
     fn is_deleted(&self) -> bool;
+    fn is_excused(&self) -> bool;
     fn is_shared(&self) -> bool;
 }
 
@@ -353,20 +354,20 @@ impl TaskState {
 
     /// Records that a growing file's end is in the log.
     pub fn settled(&self, id: GenId, growing: &dyn Output, failure: Option<&Arc<str>>) {
-        let (is_deleted, is_shared) = (growing.is_deleted(), growing.is_shared());
-        let failed_path = failure.filter(|_| !is_deleted).map(|_| growing.named().path());
+        let is_void = if failure.is_some() { growing.is_excused() } else { growing.is_deleted() };
+        let is_shared = growing.is_shared();
+        let failed_path = failure.filter(|_| !is_void).map(|_| growing.named().path());
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
             ledger.failed_borrowed.extend(failed_path);
-            if failure.is_none() && !is_deleted && ledger.committed_borrowed.len() < PATHS_REPORTED
-            {
+            if failure.is_none() && !is_void && ledger.committed_borrowed.len() < PATHS_REPORTED {
                 ledger.committed_borrowed.push(growing.named().path());
             }
             return;
         }
         self.made.wrote(id, is_shared);
         match failure {
-            _ if self.step.is_none() || is_deleted => {}
+            _ if self.step.is_none() || is_void => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
                 ledger.failures.push((growing.named().clone(), id, cause.clone(), is_shared));
             }

@@ -182,6 +182,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         poll: Vec::new(),
         short_reads: false,
         read_only: false,
+        diagnostic: false,
         keep: Keep::UntilDeleted,
         any_version: false,
         copies: crate::Copies::default(),

@@ -43,6 +43,11 @@ fn have_writers(
     let (pipeline, path) = (&draft.pipeline, named.first().and_then(|_| example(pattern, earlier)));
     for (template, path) in named.iter().zip(path.iter().cycle()) {
         let awaited = template.expand(pattern, path);
+        if pipeline.is_diagnostic(&awaited) {
+            let why = "which is diagnostic, so nothing may depend on it";
+            findings.error(span, format!("\"{pattern}\" waits for \"{template}\", {why}"));
+            continue;
+        }
         if writer_of(pipeline, &awaited).is_some() {
             continue;
         }

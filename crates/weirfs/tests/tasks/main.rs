@@ -1,6 +1,7 @@
 //! Directories fire, inputs are freed and commands report success only on what really happened.
 
 mod cancelling;
+mod diagnostic;
 mod endings;
 mod firing;
 mod folder_times;

@@ -50,8 +50,8 @@ pub async fn end_old_holds(node: &Fs<impl Host>, dir: DirId) {
         let (task, rule) = (info.work.held_for?, pipeline.dir_rule(&info.path)?);
         let DirCommit::After(flags) = &rule.commit else { return None };
         let held_at = if task.nobodys_time_ns().is_some() { info.worked_at() } else { task.number };
-        let is_empty =
-            info.tally == Tally::default() && !view.entries().any(|(name, _)| rule.counts(&name));
+        let is_empty = info.tally == Tally::default()
+            && !view.entries().any(|(name, _)| pipeline.counts(rule, &info.path, &name));
         is_empty
             .then(|| (task, held_at, rule.writer.clone(), expand(flags, &rule.path, &info.path)))
     };
@@ -94,7 +94,7 @@ pub(super) async fn reopen_if_emptied(node: &Fs<impl Host>, dir: DirId, rule: &D
         (info.fired || info.expected_files.is_some())
             && info.tally == Tally::default()
             && info.removed_at != 0
-            && !view.entries().any(|(name, _)| rule.counts(&name))
+            && !view.entries().any(|(name, _)| node.pipeline().counts(rule, &info.path, &name))
     };
     if !node.look(dir, is_emptied).await {
         return;

@@ -69,7 +69,9 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
             call.process().task.remade.will_take(&call.fs.node, own, dir, &place.path, rule);
         call.wait(&place.path, Awaited::Cluster, Box::pin(noted)).await?;
     }
-    let rule = pipeline.dir_rule(place.path.split().0).filter(|rule| rule.counts(&place.name));
+    let rule = pipeline
+        .dir_rule(place.path.split().0)
+        .filter(|rule| pipeline.counts(rule, place.path.split().0, &place.name));
     match call.is_step(|step| rule.is_some_and(|rule| fills(step, rule))) {
         true => note(call, place, place.dir, Note::Vacating(place.name.clone())).await,
         false => Ok(()),

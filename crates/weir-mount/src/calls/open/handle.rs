@@ -14,6 +14,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::plan::Plan;
+use crate::calls::read::diagnostic;
 use crate::calls::read::short;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -72,7 +73,7 @@ impl Opening<'_> {
             }
         };
         let keep_cache = node.open_file().is_some();
-        let mut attached = None;
+        let (mut attached, mut remains) = (None, None);
         let (content, hold) = match plan {
             Plan::Join(growing) => match self.join(&growing).await? {
                 Some(hold) => {
@@ -112,7 +113,12 @@ impl Opening<'_> {
                 call.fs.inodes.rekey(self.fuse_ino, Key::Writers(growing.id));
                 (Content::Growing(hold.growing().clone()), Some(hold))
             }
-            Plan::Unreadable(why) => (Content::Unreadable(why), None),
+            Plan::Unreadable(why) => {
+                if let Some(file) = named.last_entry().file().filter(|_| !self.access.may_write()) {
+                    remains = Box::pin(diagnostic::find(call, &place.path, &file.current)).await?;
+                }
+                (Content::Unreadable(why), None)
+            }
             Plan::Read(generation, pace) => {
                 if let Some(mistaken) = inputs::mistaken_place(call, place, &generation) {
                     Box::pin(inputs::check_in_place(call, &mistaken, generation.id)).await?;
@@ -134,6 +140,7 @@ impl Opening<'_> {
         if !Arc::ptr_eq(&file.named, named) && hold.is_some() {
             return Err(self.again(&place.path, Want::of(self.access)));
         }
+        remains.map(|remains| file.remains.set(remains.into()));
         let handle = new_handle(call, file, hold.as_ref(), self.access);
         Ok(Some(Opened { handle, direct: true, keep_cache, flushes: true }))
     }

@@ -8,6 +8,7 @@ use weir_fs::open::Pace;
 use crate::calls::call::Call;
 use crate::calls::caller::kin;
 use crate::calls::read::bookkeeping::ReadRequest;
+use crate::calls::read::diagnostic;
 use crate::error::{Result, Why};
 use crate::handles::handle::{Content, Handle, Reader};
 use crate::waits::waiters::Awaited;
@@ -28,6 +29,9 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
                 && bytes.is_empty()
                 && read.offset > kin::size(call, &path, id).await?;
             return if is_beyond { Err(Why::Plain(libc::EINVAL).at(&path)) } else { Ok(bytes) };
+        }
+        Content::Unreadable(_) if let Some(remains) = diagnostic::opened(call, &handle.file) => {
+            return Box::pin(diagnostic::read(call, (&path, remains), read)).await;
         }
         Content::Unreadable(why) => return Err(why.at(&path)),
         Content::Growing(growing) => {

@@ -2,6 +2,7 @@
 
 pub mod bookkeeping;
 pub mod checked;
-pub mod direct;
+pub(crate) mod diagnostic;
+pub(crate) mod direct;
 pub mod recycle;
 pub mod short;

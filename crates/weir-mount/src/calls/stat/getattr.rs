@@ -13,6 +13,7 @@ use weir_fs::stat::{
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::{inputs, kin, sharing, whereabouts};
+use crate::calls::read::diagnostic;
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, other_names, so_far};
@@ -110,6 +111,9 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
         Content::Unreadable(Why::OfKin(id)) => kin::size(call, &file.named.path(), id).await?,
+        Content::Unreadable(_) if let Some(remains) = diagnostic::opened(call, file) => {
+            remains.bytes
+        }
         // Its size is final, and any read gets the error.
         Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
         Content::Unreadable(why) => match size_for_writing_step(call, &file.named).await? {
@@ -278,7 +282,8 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
             return Err(Box::pin(await_final(call, &place.path)).await?);
         }
         Some(found @ Generation { state: State::Failed(failure), .. }) => {
-            size_of_failed(call, found, safe_bytes, need, rule)
+            let remains = Box::pin(diagnostic::find(call, &place.path, found)).await?;
+            (remains.map(|it| it.bytes).or(size_of_failed(call, found, safe_bytes, need, rule)))
                 .ok_or_else(|| Why::Failed(failure.cause.as_str().into()).at(&place.path))?
         }
         Some(found) => size_shown(found, safe_bytes),

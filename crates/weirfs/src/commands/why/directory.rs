@@ -141,7 +141,7 @@ impl Case<'_> {
     fn members(&mut self, rule: &DirRule, entries: &[Listed]) {
         let mut growing = Vec::new();
         let mut failed: BTreeMap<&str, (&Failure, Vec<&Name>)> = BTreeMap::new();
-        for listed in entries.iter().filter(|listed| rule.counts(&listed.name)) {
+        for listed in entries.iter().filter(|listed| self.overview.rules.pipeline.counts(rule, &self.path, &listed.name)) {
             match listed.entry.member().map(|member| &member.state) {
                 Some(State::Growing) => growing.push(self.path.join(&listed.name)),
                 Some(State::Failed(failure)) => failed

@@ -148,7 +148,10 @@ impl Case<'_> {
             text::moment(failure.at_ns),
             failure.cause
         ));
-        self.say("readers get EIO until it is written again or deleted");
+        self.say(match rule.is_some_and(|rule| rule.diagnostic) {
+            true => "it is diagnostic, so all but its listed readers can read what survives",
+            false => "readers get EIO until it is written again or deleted",
+        });
         let word = self.word();
         let is_known = self.failure_behind(&file.current);
         match rule.and_then(|rule| rule.writer.as_ref()) {
