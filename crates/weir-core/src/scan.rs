@@ -177,6 +177,22 @@ impl Scan {
     }
 }
 
+impl DirInfo {
+    /// Whether anything has been written towards its firing.
+    pub fn is_begun(&self) -> bool {
+        self.tally != Default::default() || self.head().is_some_and(|head| !head.is_unclaimed())
+    }
+
+    /// Why it has failed, if it is a store.
+    pub fn store_failure(&self) -> Option<&crate::Failure> {
+        if let crate::State::Failed(failure) = &self.head()?.state { Some(failure) } else { None }
+    }
+
+    pub(crate) fn is_flawed(&self) -> bool {
+        self.is_broken() || self.store_failure().is_some()
+    }
+}
+
 impl std::ops::Add for ScanCounts {
     type Output = Self;
 

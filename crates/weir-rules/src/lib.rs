@@ -20,6 +20,7 @@ mod pattern;
 mod pipeline;
 mod read_toml;
 mod saving;
+mod scans;
 mod schema;
 mod short;
 mod size;

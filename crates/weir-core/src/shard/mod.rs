@@ -666,6 +666,9 @@ impl Shard {
                 wanted,
             });
         }
+        let rule = rule.and_then(|it| {
+            if it.is_store { self.rules.pipeline.scan_rule(&info.path) } else { Some(it) }
+        });
         self.scans.follow((id, info), rule, had_fired, output.at_ns);
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;

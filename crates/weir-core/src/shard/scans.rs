@@ -11,7 +11,7 @@ use weir_rules::{DirCommit, DirRule};
 use super::{NAMED_IN_STATS, Shard};
 use crate::{
     DirId, DirInfo, GenId, Incarnation, Last, Passage, RECENT_SCANS, Readers, Scan, ScanCounts,
-    ScanPage, ScanQuery, ScanRow, Tally,
+    ScanPage, ScanQuery, ScanRow,
 };
 
 /// How many that have fired a shard remembers. Of an older one, its directory still tells the members.
@@ -51,7 +51,7 @@ impl Scans {
                 self.fired.retain(|&other| other != id);
             }
         }
-        if !had_fired && info.tally != Tally::default() {
+        if !had_fired && info.is_begun() {
             self.rows.entry(id).or_default();
         }
         let Some(row) = self.rows.get_mut(&id) else { return };
@@ -90,11 +90,17 @@ fn describe(scan: Scan, info: &DirInfo, rule: &DirRule) -> Scan {
 }
 
 impl Shard {
+    fn is_scan(&self, id: DirId) -> bool {
+        self.dirs
+            .get(&id)
+            .is_some_and(|dir| self.rules.pipeline.scan_rule(&dir.info.path).is_some())
+    }
+
     /// The row of a directory that has not fired.
     fn filling_scan(&mut self, id: DirId) -> Option<&mut Scan> {
-        let info = &self.dirs.get(&id).filter(|dir| !dir.info.fired)?.info;
-        if !self.scans.rows.contains_key(&id) {
-            self.rules.pipeline.dir_rule(&info.path)?;
+        self.dirs.get(&id).filter(|dir| !dir.info.fired)?;
+        if !self.scans.rows.contains_key(&id) && !self.is_scan(id) {
+            return None;
         }
         Some(&mut **self.scans.rows.entry(id).or_default()).filter(|row| row.fired_ns.is_none())
     }
@@ -103,9 +109,14 @@ impl Shard {
     pub(super) fn note_passage(&mut self, id: GenId, second: Incarnation, passage: Passage) {
         let Some((dir, name, entry)) = self.place(id) else { return };
         let is_marked = entry.record(id).is_some_and(|it| it.incomplete.is_some());
+        let (dir, name) = match self.store_around(dir).map(|top| (top, self.store_entry(top))) {
+            Some((_, Some((parent, name, _)))) if self.is_scan(parent) => (parent, name),
+            Some((top, _)) => (top, name),
+            None => (dir, name),
+        };
         let Some(row) = self.filling_scan(dir) else { return };
         row.input_ns = row.input_ns.max(passage.from_ns);
-        row.marked += u64::from(is_marked);
+        row.marked += u64::from(is_marked && row.last.as_ref().is_none_or(|it| it.name != name));
         row.last = Some(Last { name, node: id.home.node(), second: Some(second.node()), passage });
     }
 
@@ -146,9 +157,9 @@ impl Shard {
 
     fn scan_summary(&self, since_ns: i64) -> ScanPage {
         let infos = || self.dirs.iter().map(|(&id, dir)| (id, &dir.info));
-        let unfired = infos().filter(|(_, it)| !it.fired && it.tally != Tally::default());
+        let unfired = infos().filter(|&(id, it)| !it.fired && it.is_begun() && self.is_scan(id));
         let unfired = Vec::from_iter(unfired.map(|(id, it)| (it.times.filling_since_ns, id)));
-        let broken = infos().filter(|(_, it)| it.fired && it.is_broken()).map(|it| it.0);
+        let broken = infos().filter(|(_, it)| it.fired && it.is_flawed()).map(|it| it.0);
         let fired = self.scans.fired.iter().map(|id| (*id, &*self.scans.rows[id]));
         let fired = Vec::from_iter(fired.filter(|(_, row)| row.fired_ns >= Some(since_ns)));
         let those = |is_wanted: fn(&Scan) -> bool| {
@@ -172,14 +183,14 @@ impl Shard {
     fn scan_row(&self, id: DirId) -> Option<ScanRow> {
         let kept = self.scans.rows.get(&id).map(|row| Scan::clone(row));
         let info = self.dirs.get(&id).map(|dir| &dir.info).filter(|info| info.exists);
-        let ruled = info.and_then(|it| Some((it, self.rules.pipeline.dir_rule(&it.path)?)));
+        let ruled = info.and_then(|it| Some((it, self.rules.pipeline.scan_rule(&it.path)?)));
         let scan = match (kept, ruled) {
             (Some(scan), _) if scan.fired_ns.is_some() => scan,
             (kept, Some((info, rule))) => describe(kept.unwrap_or_default(), info, rule),
             (_, None) => return None,
         };
         let mark = info.and_then(|it| Some(it.short.as_ref()?.mark.clone()));
-        let info = ruled.map(|it| it.0).filter(|it| !it.fired || it.is_broken());
+        let info = ruled.map(|it| it.0).filter(|it| !it.fired || it.is_flawed());
         Some(ScanRow { scan, mark, info: info.cloned().map(Box::new) })
     }
 }
@@ -187,6 +198,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Tally;
 
     #[test]
     fn a_long_night_keeps_only_its_latest_scans_whether_or_not_they_are_removed() {

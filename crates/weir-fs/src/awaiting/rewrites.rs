@@ -38,9 +38,9 @@ pub(super) async fn tried(node: &Fs<impl Host>, attempt: Attempt) {
 /// The same for the first failed member of a directory. True if that is worth another look.
 pub(super) async fn await_member(node: &Fs<impl Host>, dir: DirId, path: &Name) -> bool {
     let (view, pipeline) = (node.look(dir, DirView::snapshot).await, node.pipeline());
-    let members = view
-        .entries()
-        .filter(|(name, _)| pipeline.dir_rule(path).is_some_and(|it| pipeline.counts(it, path, name)));
+    let members = view.entries().filter(|(name, _)| {
+        pipeline.dir_rule(path).is_some_and(|it| pipeline.counts(it, path, name))
+    });
     let failed = members.filter_map(|(name, entry)| Some((name, entry.member()?.clone())));
     let failed = { failed }.find(|(_, current)| matches!(current.state, State::Failed(_)));
     match failed {

@@ -102,9 +102,9 @@ impl GrowingFile {
 
     /// How it has come so far, if it is in a ruled directory.
     fn passage(&self, node: &Node, path: &Name, closed_ns: i64) -> Option<Box<Passage>> {
-        let (pipeline, dir) = (node.pipeline(), path.split().0);
-        let pattern = &pipeline.dir_rule(dir).filter(|_| !pipeline.is_diagnostic(path))?.path;
-        let own = self.timing().map(|timing| timing.passage(dir, pattern, closed_ns));
+        let pipeline = node.pipeline();
+        let (dir, rule) = pipeline.scan_around(path).filter(|_| !pipeline.is_diagnostic(path))?;
+        let own = self.timing().map(|timing| timing.passage(dir, &rule.path, closed_ns));
         let mut passage = own.unwrap_or(Passage::new(closed_ns, false));
         passage.reach(Stage::Cluster, wall_ns());
         Some(passage.into())

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, DirId, Entry, FailedReader, Last, Name, Passage, Readers, Request, ShardOp, Stage,
+    Attempt, DirId, Entry, FailedReader, Kind, Last, Name, Passage, Readers, Request, ShardOp,
+    Stage,
 };
 use weir_fs::Awaited;
 use weir_node::awaiting::Place;
@@ -111,7 +112,10 @@ impl Timing {
         notes.inputs.push((place, entry.and_then(written_ns)));
         drop(notes);
         let is_reader = |path: Name| {
-            self.node.pipeline().dir_rule(path.split().0).is_some_and(|it| it.is_reader(&self.step))
+            self.node
+                .pipeline()
+                .scan_rule(path.split().0)
+                .is_some_and(|it| it.is_reader(&self.step))
         };
         path.is_some_and(is_reader).then(|| self.listed(dir));
     }
@@ -128,6 +132,17 @@ impl Timing {
         if notes.scans.len() < MOST_SCANS {
             notes.scans.insert(dir, wall_ns());
             self.news.change(&self.node, dir, |it| it.at_work += 1);
+        }
+    }
+
+    /// It has begun to read the store at `top`.
+    pub async fn entered(&self, top: &Name) {
+        let pipeline = self.node.pipeline();
+        if let Some((scan, _)) = pipeline.scan_around(top).filter(|it| it.1.is_reader(&self.step))
+            && let Ok((_, Entry { kind: Kind::Dir(dir), .. })) =
+                self.node.resolve(scan, false).await
+        {
+            self.listed(dir);
         }
     }
 
@@ -175,12 +190,12 @@ impl Timing {
     /// It has succeeded, or has failed for this cause. Its match counts as read, if that is a ruled directory.
     pub fn ended(self: &Arc<Self>, failure: Option<String>, own_match: Option<&Name>) {
         let is_unread = self.notes.lock().scans.is_empty();
-        match own_match.filter(|it| is_unread && self.node.pipeline().dir_rule(it).is_some()) {
+        match own_match.filter(|it| is_unread && self.node.pipeline().scan_rule(it).is_some()) {
             None => self.report_end(failure),
             Some(path) => {
                 let (own, path) = (self.clone(), path.clone());
                 self.node.runtime().spawn(async move {
-                    if let Ok((_, Entry { kind: weir_core::Kind::Dir(dir), .. })) =
+                    if let Ok((_, Entry { kind: Kind::Dir(dir), .. })) =
                         own.node.resolve(&path, true).await
                     {
                         own.listed(dir);
@@ -233,7 +248,12 @@ fn written_ns(entry: &Entry) -> Option<i64> {
 }
 
 fn first_capture<'p>(pipeline: &Pipeline, path: &'p Name) -> Option<&'p [u8]> {
-    pipeline.file_rule(path)?.path.captures(path).into_iter().next()
+    pipeline
+        .input_rule(path)?
+        .path
+        .captures(pipeline.store_top(path).unwrap_or(path))
+        .into_iter()
+        .next()
 }
 
 /// What this node has yet to tell the shards of its readers.

@@ -204,3 +204,35 @@ fn the_report_keeps_the_tasks_of_a_drained_node() {
     assert_eq!(report.stderr, "");
     assert_says(&report.stdout, &["ingest", "selfcal", "2 files"]);
 }
+
+#[test]
+fn a_store_is_a_member_of_its_scan_or_else_a_scan_and_shows_its_failure() {
+    let rules = r#"
+        files = [{ path = "images/*", writer = "image" }]
+        directories = [
+            { path = "**/*.ms", writer = "cal", readers = ["image"], store = true, commit = "maker" },
+            { path = "cal/*", writer = "cal", readers = ["image"], commit = { files = 2, matching = "*.ms" } },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let make = |node, set: &str, end: &str| {
+        let line = format!("mkdir -p images {set}/ANTENNA; echo > {set}/ANTENNA/table; {end}");
+        named(&cluster, node, "cal", set, &line)
+    };
+    make(0, "cal/1/a.ms", "true").succeeds();
+    make(1, "cal/1/b.ms", "true").succeeds();
+    cluster.task(2, "image", "cat cal/1/{a,b}.ms/ANTENNA/table > images/1").succeeds();
+    let last = &row(&cluster, "cal/1", "done")["last_member"];
+    assert_eq!(json!([last["name"], last["node"]]), json!(["b.ms", "n2"]));
+    make(0, "lone.ms", "true").succeeds();
+    cluster.task(2, "image", "cat lone.ms/ANTENNA/table > images/lone").succeeds();
+    assert!(number(&row(&cluster, "lone.ms", "done")["seconds_to_result"]) > 0.0);
+    assert_eq!(rows(&cluster, &[]).len(), 2);
+
+    for set in ["cal/2/a.ms", "bad.ms"] {
+        make(0, set, "echo no solution >&2; exit 3").fails();
+    }
+    assert_says(&row(&cluster, "bad.ms", "failed")["cause"].to_string(), &["status 3"]);
+    assert_says(&row(&cluster, "cal/2", "stuck")["cause"].to_string(), &["1 failed"]);
+    let chain = ["cal/2 has not fired", "cal/2/a.ms is a store that failed", "| no solution"];
+    crate::why::why(&cluster, "images/2", &chain);
+}

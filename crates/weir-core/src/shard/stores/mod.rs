@@ -177,7 +177,7 @@ impl Shard {
     }
 
     /// A store's entry, unless it has lost its name.
-    fn store_entry(&self, top: DirId) -> Option<(DirId, Name, Entry)> {
+    pub(super) fn store_entry(&self, top: DirId) -> Option<(DirId, Name, Entry)> {
         let (dir, name) = self.stores.records.get(&top)?.place.clone();
         let entry = self.entry(dir, &name).ok().filter(|it| it.kind == Kind::Dir(top))?;
         Some((dir, name, entry))

@@ -18,6 +18,9 @@ pub(crate) async fn enter(call: &Call, dir: DirId, path: &Name, need: Need) -> R
                 let task = &call.process().task;
                 let place = || Place { dir, name: top.split().1.into(), path: top.clone() };
                 task.run.as_ref().inspect(|run| run.note_opened(&call.fs.node, place, id));
+                if let Some(timing) = task.timing() {
+                    call.wait(path, Awaited::Cluster, timing.entered(&top)).await?;
+                }
                 task.sources.opened(&call.fs.node.pipeline(), top, id, None);
                 return Ok(true);
             }

@@ -97,7 +97,11 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
     if matches!(names, Names::Awaited(_, Ok(()))) {
         call.process().task.views.note_taken(dir.id);
     }
-    call.process().task.timing().filter(|_| rule.is_some()).inspect(|it| it.listed(dir.id));
+    call.process()
+        .task
+        .timing()
+        .filter(|_| rule.is_some() && pipeline.scan_rule(&path).is_some())
+        .inspect(|it| it.listed(dir.id));
     Box::pin(short::note(call, dir.id, &path)).await?;
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];

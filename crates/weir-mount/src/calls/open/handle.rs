@@ -232,7 +232,12 @@ impl Opening<'_> {
             if let (Some(gatherer), Some(node)) = (call.process().task.gatherer(), self.node) {
                 let place = node.named.place();
                 gatherer.opened((place.dir, &place.path), id);
-                let timing = call.process().task.timing().filter(|_| self.is_listed(rule));
+                let is_listed = |_: &_| {
+                    self.is_listed(rule)
+                        || rule.is_none()
+                            && self.is_listed(call.fs.node.pipeline().input_rule(&place.path))
+                };
+                let timing = call.process().task.timing().filter(is_listed);
                 timing.inspect(|it| it.opened(place, Some(&node.named.last_entry())));
             }
         }

@@ -289,7 +289,11 @@ pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
         task.gatherer().inspect(|it| it.opened((file.place.dir, &file.place.path), file.version));
         task.totals.bytes_read.fetch_add(file.bytes, Relaxed);
         let rule = pipeline.file_rule(&file.place.path);
-        if rule.zip(task.step.as_ref()).is_some_and(|(rule, step)| rule.is_reader(step)) {
+        if rule
+            .or_else(|| pipeline.input_rule(&file.place.path))
+            .zip(task.step.as_ref())
+            .is_some_and(|(rule, step)| rule.is_reader(step))
+        {
             task.timing().inspect(|it| it.opened(file.place.clone(), None));
         }
         if rule.is_some_and(|it| it.keep != Keep::UntilDeleted) {

@@ -44,7 +44,7 @@ pub enum State {
     Fired,
     Reading,
     Done,
-    /// A member has failed since it fired, or a reader has, and no retry has succeeded.
+    /// It is a store that has failed, or a member has since it fired, or a reader has, and no retry has succeeded.
     Failed,
 }
 
@@ -207,9 +207,12 @@ fn shortage(row: &ScanRow) -> Option<String> {
 /// With the cause, if it is stuck or has failed.
 fn state(row: &ScanRow, overview: &Overview, now_ns: i64) -> (State, Option<String>) {
     let scan = &row.scan;
+    if let Some(failure) = row.info.as_ref().and_then(|info| info.store_failure()) {
+        return (State::Failed, Some(text::printable(&failure.cause)));
+    }
     if let Some(unfired) = Unfired::of(row, overview, now_ns) {
         return match overview.holdup_of(&unfired) {
-            _ if unfired.info.tally == Default::default() => (State::Empty, None),
+            _ if !unfired.info.is_begun() => (State::Empty, None),
             Some(cause) => (State::Stuck, Some(format!("it {}, and {cause}", unfired.wait()))),
             None => (State::Filling, None),
         };

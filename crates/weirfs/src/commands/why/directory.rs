@@ -122,6 +122,10 @@ impl Case<'_> {
             State::Growing => format!("{shown} is a store that is still being written"),
         });
         rule.inspect(|rule| self.say(format!("rule {rule}")));
+        self.lack(head.incomplete.as_ref());
+        if let State::Failed(_) = head.state {
+            self.failure_of(head.author);
+        }
         let word = self.word();
         match &head.state {
             State::Failed(_) if head.version > 0 => {
@@ -141,7 +145,10 @@ impl Case<'_> {
     fn members(&mut self, rule: &DirRule, entries: &[Listed]) {
         let mut growing = Vec::new();
         let mut failed: BTreeMap<&str, (&Failure, Vec<&Name>)> = BTreeMap::new();
-        for listed in entries.iter().filter(|listed| self.overview.rules.pipeline.counts(rule, &self.path, &listed.name)) {
+        for listed in entries
+            .iter()
+            .filter(|listed| self.overview.rules.pipeline.counts(rule, &self.path, &listed.name))
+        {
             match listed.entry.member().map(|member| &member.state) {
                 Some(State::Growing) => growing.push(self.path.join(&listed.name)),
                 Some(State::Failed(failure)) => failed

@@ -31,7 +31,10 @@ impl Case<'_> {
                 ));
             }
         }
-        self.flaws(&file.current);
+        if file.current.is_left_out {
+            self.say("it is left out: its directory has fired short without it");
+        }
+        self.lack(file.current.incomplete.as_ref());
         let rule = rule
             .map_or("no rule matches it: it commits on close and is not streamed".into(), |rule| {
                 format!("rule {rule}")
@@ -40,11 +43,8 @@ impl Case<'_> {
     }
 
     /// Says what it lacks, and follows the scans that have fired short.
-    fn flaws(&mut self, generation: &Generation) {
-        if generation.is_left_out {
-            self.say("it is left out: its directory has fired short without it");
-        }
-        let Some(mark) = generation.incomplete.as_ref().map(ToString::to_string) else { return };
+    pub(super) fn lack(&mut self, mark: Option<&Mark>) {
+        let Some(mark) = mark.map(ToString::to_string) else { return };
         self.lines.extend(mark.lines().map(|line| format!("it is incomplete: {line}")));
         let rows = self.overview.scans.iter().flat_map(|page| &page.rows);
         let is_in_mark = |short: &Mark| mark.lines().any(|line| line == short.to_string());
@@ -153,7 +153,7 @@ impl Case<'_> {
             false => "readers get EIO until it is written again or deleted",
         });
         let word = self.word();
-        let is_known = self.failure_behind(&file.current);
+        let is_known = self.failure_of(file.current.failed_attempt());
         match rule.and_then(|rule| rule.writer.as_ref()) {
             _ if file.current.author == Some(Author::Unrepeatable) => self.say(
                 "it holds what tasks printed whose inputs have been freed, so nothing may write over it until it is accepted or removed",

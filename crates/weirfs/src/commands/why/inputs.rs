@@ -1,6 +1,7 @@
 //! The inputs that a missing file is likely to be made from, by its wildcards.
 
 use anyhow::Result;
+use itertools::Itertools;
 use weir_core::{Name, State, StepState};
 
 use super::{Case, FEW};
@@ -18,6 +19,7 @@ impl<'a> Case<'a> {
                 // Its name may be another, since it is only a guess.
                 Facts::Missing if state == Some(StepState::Succeeded) => continue,
                 Facts::Missing => false,
+                Facts::Dir(info) if info.store_failure().is_some() => true,
                 Facts::Dir(info) if info.fired && !info.is_broken() => continue,
                 Facts::Dir(info) => info.is_broken(),
                 Facts::Leaf(listed) => match listed.entry.file().map(|it| &it.current.state) {
@@ -53,6 +55,6 @@ impl<'a> Case<'a> {
         let filled = rules.filter_map(|(pattern, writer)| {
             Some((Name::from(&pattern.fill(own.as_ref()?)?[..]), writer.as_deref()))
         });
-        filled.filter(|(input, _)| *input != self.path).take(FEW).collect()
+        filled.filter(|(input, _)| *input != self.path).unique().take(FEW).collect()
     }
 }

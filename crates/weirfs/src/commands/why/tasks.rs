@@ -1,15 +1,15 @@
 //! The failed tasks behind a file or a step, and the inputs whose errors failed those.
 
-use weir_core::{FailedTask, Generation, Part};
+use weir_core::{Attempt, FailedTask, Part};
 
 use super::{Case, FEW};
 use crate::commands::retries;
 use crate::text;
 
 impl Case<'_> {
-    /// Says which task left a failed generation. False if that is not known, or has been replaced.
-    pub(super) fn failure_behind(&mut self, generation: &Generation) -> bool {
-        let number = generation.failed_attempt().map(|attempt| attempt.number);
+    /// Says which task left a failed generation or store. False if that is not known, or has been replaced.
+    pub(super) fn failure_of(&mut self, author: Option<Attempt>) -> bool {
+        let number = author.map(|attempt| attempt.number);
         let task = self.failed_tasks.iter().find(|task| Some(task.number) == number);
         task.is_some_and(|task| self.failed_task(task))
     }
