@@ -66,6 +66,19 @@ groups:
         annotations:
           summary: "{{ $value }} failed files have not been written again. `weir why PATH` gives each cause."
 
+      - alert: WeirScansShort
+        expr: max(delta(weir_cluster_short_scans[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Scans have fired short. `weir progress --troubled` says what each lacks."
+
+      - alert: WeirScansLate
+        expr: max(weir_cluster_recent_late_scans) > 3
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} of the last 32 scans were late. `weir progress --troubled` says where the time went."
+
       - alert: WeirSpillFilling
         expr: weir_spill_limit_bytes > 0 and predict_linear(weir_spill_bytes[10m], 1800) > weir_spill_limit_bytes
         for: 5m
