@@ -2,7 +2,8 @@
 //!
 //! Each input has two outputs, and a command that begins by removing them. Even rounds run the commands by name,
 //! again and again, and odd ones under workers whose attempts are moved at random. Half of all runs have
-//! a rank write the second output. One fault strikes in each round.
+//! a rank write the second output. In half of the rounds another step reads the inputs too, after the first runs.
+//! One fault strikes in each round.
 //! The promise is that an input is freed only while both outputs of one run are committed, and that it is freed in the end.
 
 mod branch;
@@ -14,7 +15,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use weir_core::{DirId, Entry, GenId, Meta, Name, Over, Request, RootOp, Shape, State, TaskId};
+use weir_core::{
+    DirId, Entry, GenId, Meta, Name, Over, Request, RootOp, Shape, ShardOp, State, TaskId,
+};
 use weir_fs::Host as _;
 
 use super::round::{Round, strike};
@@ -32,9 +35,10 @@ const OUTPUTS: [&str; 2] = ["a", "b"];
 /// The cluster that a seed stands for.
 pub fn plan(seed: u64) -> Setup {
     let rules = (0..ROUNDS).map(|n| {
+        let checker = if has_checker(n) { ", 'check'" } else { "" };
         format!(
             "[steps.s{n}]\nattempts = 100
-            [[files]]\npath = 'in{n}/*'\nreaders = ['s{n}']\nkeep = 'until-read'
+            [[files]]\npath = 'in{n}/*'\nreaders = ['s{n}'{checker}]\nkeep = 'until-read'
             {}\npath = 'out{n}/*'\nwriter = 's{n}'\n",
             if n < FIRST_WITH_STORES {
                 "[[files]]"
@@ -43,7 +47,12 @@ pub fn plan(seed: u64) -> Setup {
             }
         )
     });
-    Setup { rules: rules.collect::<String>().into(), ..super::plan(seed) }
+    let rules = String::from_iter(rules) + "[steps.check]\nsink = true";
+    Setup { rules: rules.into(), ..super::plan(seed) }
+}
+
+fn has_checker(round: u32) -> bool {
+    round % 4 >= 2
 }
 
 /// Its report counts as commits the runs that had a success logged.
@@ -149,6 +158,13 @@ impl Job {
         meddle().await;
         lifted.await;
         night.recover().await;
+        let (generations, step) =
+            (Vec::from_iter(self.inputs.iter().map(|it| it.1)), "check".into());
+        let shard = generations[0].shard();
+        let checked = Request::Shard(shard, ShardOp::MarkRead { generations, step });
+        while has_checker(self.round.number)
+            && night.operator().call(checked.clone()).await.is_err()
+        {}
         let is_done = async || match self.judge(&night.operator()).await {
             INPUTS => Ok(()),
             freed => {
