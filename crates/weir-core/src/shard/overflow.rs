@@ -40,7 +40,7 @@ pub enum OverflowOp {
 pub enum OverflowQuery {
     /// The nodes that see the folder with this number.
     Seers(u32),
-    /// The next few failed or left-out generations that still have holders.
+    /// The next few generations that still have holders, and have failed, or were left out, or were read with no result.
     Due { after: Option<GenId> },
     /// What is to become of each of these files.
     Judge(Vec<(GenId, Stowed)>),
@@ -140,8 +140,14 @@ impl Shard {
             }
             OverflowQuery::Due { after } => {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-                let ids = self.index.unusable.range((start, Bound::Unbounded)).take(PAGE);
-                OverflowAnswer::Due(ids.filter_map(|&id| self.generation(id)).collect())
+                let later = (start, Bound::Unbounded);
+                let unusable =
+                    self.index.unusable.range(later).filter_map(|&id| self.generation(id));
+                let left = self.read_without_result();
+                let left = left.range(later).filter_map(|&id| self.generation(id));
+                let left = left.filter(|it| !it.holders.is_empty());
+                let due = unusable.take(PAGE).chain(left.take(PAGE)).map(|it| (it.id, it));
+                OverflowAnswer::Due(BTreeMap::from_iter(due).into_values().take(PAGE).collect())
             }
             OverflowQuery::Listed { after } => {
                 let first = after.map(super::places::key).unwrap_or_default();

@@ -1,5 +1,5 @@
 //! What no step will read, and so no `keep` rule will free: what survives of failed files, members that
-//! were left out of their directories, and inputs that `weir work` has given up.
+//! were left out of their directories, and inputs that `weir work` has given up or that were read with no result.
 
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ impl Node {
         copying
     }
 
-    /// The next few failed or left-out generations that nodes still hold.
+    /// See [`OverflowQuery::Due`].
     pub async fn unusable_in(&self, shard: ShardId, after: Option<GenId>) -> Vec<Generation> {
         match self.ask_overflow(shard, OverflowQuery::Due { after }).await {
             Some(OverflowAnswer::Due(due)) => due,

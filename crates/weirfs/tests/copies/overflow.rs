@@ -68,6 +68,20 @@ fn bring_back(cluster: &Cluster) {
 }
 
 #[test]
+fn an_input_that_was_read_with_no_result_moves_there_and_can_still_be_freed() {
+    let rules = "files = [
+        { path = '{raw,unread}', readers = ['cal'], keep = 'until-read' }, { path = 'out', writer = 'cal' },
+    ]";
+    let cluster = cluster(3, rules).arg("--overflow=shared").start();
+    cluster.task(0, "ingest", "echo sky | tee raw unread").succeeds();
+    cluster.task(1, "cal", "cat raw").succeeds();
+    wait_until("it to move", || holders(&cluster, "raw").is_empty());
+    assert_eq!([stored(&cluster, "/shard-").len(), holders(&cluster, "unread").len()], [1, 2]);
+    assert_eq!(cluster.task(2, "cal", "tee out < raw").succeeds(), "sky\n");
+    cluster.task(2, "check", "cat raw").fails_with("No data available");
+}
+
+#[test]
 fn damage_there_is_known_through_a_restart_and_costs_only_its_bytes() {
     let cluster = with_raw();
     let file = stow(&cluster);
