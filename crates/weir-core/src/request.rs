@@ -334,6 +334,25 @@ impl LockSpan {
     /// Spans from here on are past any file's end. They only settle who acts on a guess, and guard no change.
     pub const FIRST_OF_GUESSES: u64 = 1 << 63;
 
+    /// Inodes with this bit are no file's, and neither is inode 0.
+    pub const OF_DIRECTORY: u64 = 1 << 63;
+    const TAKER_BITS: u64 = 0xffff;
+
+    /// A lock's id, whose low bits tell which task has asked for it. Two tasks seldom share those.
+    pub fn id(random: u64, taker: Option<TaskId>) -> u64 {
+        let bits = taker.map_or(0, |task| 1 + task.serial % Self::TAKER_BITS);
+        random & !Self::TAKER_BITS | bits
+    }
+
+    pub(crate) fn may_be_taken_by(id: u64, task: TaskId) -> bool {
+        id == Self::id(id, Some(task))
+    }
+
+    /// Whether it is held for the length of one change of directories, so that no other task can come by it.
+    pub(crate) fn is_pin(&self) -> bool {
+        self.inode & Self::OF_DIRECTORY != 0 || (self.inode, self.first) == (0, 0)
+    }
+
     /// The shard that made the inode.
     pub fn shard(&self) -> ShardId {
         ShardId(self.inode as u16)

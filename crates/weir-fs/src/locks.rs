@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardId, ShardOp};
 
+use crate::fences::sender;
 use crate::{Fs, Host};
 
 /// A lock that another node has is asked for again after a rest, which doubles up to the longest.
@@ -104,7 +105,7 @@ impl<H: Host> Fs<H> {
 
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock<H>, Refusal> {
         self.serving().await;
-        let (id, holder) = (self.random(), self.incarnation());
+        let (id, holder) = (LockSpan::id(self.random(), sender()), self.incarnation());
         let answer = self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
         let Outcome::Locked(grant) = answer else {
             return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));

@@ -467,10 +467,11 @@ impl<H: Host> Fs<H> {
     }
 }
 
-/// It is in the directory's own shard. No file has an inode with the top bit.
+/// It is in the directory's own shard.
 fn pin_of(dir: DirId) -> LockSpan {
     let hash = digest(dir.maker.0, [&dir.serial.to_le_bytes()[..]]);
-    LockSpan { inode: 1 << 63 | hash << 16 | u64::from(dir.shard().0), ..MOVING_DIRECTORIES }
+    let inode = LockSpan::OF_DIRECTORY | hash << 16 | u64::from(dir.shard().0);
+    LockSpan { inode, ..MOVING_DIRECTORIES }
 }
 
 pub(crate) fn entry_of(outcome: Outcome) -> Result<Entry, Refusal> {

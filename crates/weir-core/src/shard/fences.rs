@@ -117,7 +117,7 @@ impl Shard {
         }
         // A shell may have opened it for the task.
         let may_be_its = |it: &Generation| !matches!(it.author, Some(Author::Task(_)));
-        let is_busy = self.has_lock_of(home)
+        let is_busy = self.has_lock_of(fence.task, fence.is_worked)
             || self.has_met_transfer
             || self.transfers.open().any(|it| it.sender == home)
             || !fence.is_worked && others.iter().any(may_be_its);
@@ -221,16 +221,32 @@ mod tests {
     #[test]
     fn a_lock_or_a_file_that_a_shell_may_have_opened_needs_the_nodes_word() {
         let (mut bench, busy) = (Bench::new(), Err(Refusal::Busy { home: OLD.node }));
-        let span = LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
+        let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0, is_shared: false };
         bench.ask(ShardOp::Lock { id: 1, span }).unwrap();
         assert_eq!(bench.fence(OLD), busy);
-        bench.ask(ShardOp::Unlock { inode: 0, id: 1 }).unwrap();
+        bench.ask(ShardOp::Unlock { inode: span.inode, id: 1 }).unwrap();
         let log = bench.create("log", None).unwrap();
         assert_eq!(bench.fence(OLD), busy);
         bench.commit(log).unwrap();
         let guess = LockSpan { first: LockSpan::FIRST_OF_GUESSES, last: u64::MAX, ..span };
         bench.ask(ShardOp::Lock { id: 2, span: guess }).unwrap();
         bench.fence(OLD).unwrap();
+    }
+
+    #[test]
+    fn it_waits_for_its_own_tasks_locks_and_for_those_that_a_shell_may_have_handed_on() {
+        let waits = |inode, taker, is_worked| {
+            let (mut bench, id) = (Bench::new(), LockSpan::id(u64::MAX, taker));
+            let span = LockSpan { inode, is_flock: true, first: 0, last: 0, is_shared: false };
+            bench.ask(ShardOp::Lock { id, span }).unwrap();
+            bench.0.has_lock_of(OLD, is_worked)
+        };
+        for (inode, is_files) in [(0, false), (LockSpan::OF_DIRECTORY, false), (1 << 16, true)] {
+            assert!(waits(inode, Some(OLD), true) && waits(inode, Some(OLD), false));
+            for other in [None, Some(OTHER)] {
+                assert_eq!([true, false].map(|it| waits(inode, other, it)), [false, is_files]);
+            }
+        }
     }
 
     #[test]

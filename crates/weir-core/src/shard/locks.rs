@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use crate::{Answer, Grant, Incarnation, LockSpan, Outcome, Refusal};
+use crate::{Answer, Grant, Incarnation, LockSpan, Outcome, Refusal, TaskId};
 
 /// Files share this many records of their last unlock. A prime, since inodes come in strides.
 const RELEASE_SLOTS: u64 = 1021;
@@ -64,9 +64,13 @@ impl Shard {
         }
     }
 
-    pub(super) fn has_lock_of(&self, node: Incarnation) -> bool {
-        let guards = |span: &LockSpan| span.first < LockSpan::FIRST_OF_GUESSES;
-        self.locks.0.values().any(|(holder, span)| *holder == node && guards(span))
+    /// Whether `task` may hold a lock. Unless it is an attempt of `weir work`, its shell may have taken one for it.
+    pub(super) fn has_lock_of(&self, task: TaskId, is_worked: bool) -> bool {
+        self.locks.0.iter().any(|(&(_, id), (holder, span))| {
+            *holder == task.node
+                && span.first < LockSpan::FIRST_OF_GUESSES
+                && (LockSpan::may_be_taken_by(id, task) || !is_worked && !span.is_pin())
+        })
     }
 
     pub(super) fn free_retired_locks(&mut self, version: u64) {

@@ -82,7 +82,7 @@ impl Call {
 
     /// Asks the catalog once for a lock that the caller will wait for. None if another node has it.
     pub async fn attempt_lock(&self, path: &Name, span: LockSpan) -> Result<Option<NodeLock>> {
-        let attempt = Box::pin(self.fs.node.lock(span, Duration::ZERO));
+        let attempt = Box::pin(self.process().task.signed(self.fs.node.lock(span, Duration::ZERO)));
         self.wait_with(Patience::LockAttempt, path, Awaited::Lock(span), attempt).await
     }
 

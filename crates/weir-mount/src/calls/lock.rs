@@ -135,7 +135,10 @@ fn narrow_claims(call: &Call, named: &Arc<NamedFile>) {
     let (fs, named) = (call.fs.clone(), named.clone());
     call.fs.runtime.spawn(async move {
         while let Some((lock, wide)) = named.locks.next_remnant(check_room(&fs).is_err()) {
-            let taken = fs.node.lock(lock.span(named.inode), BUSY_GRACE).await;
+            let taker =
+                fs.handles.get(lock.handle).ok().and_then(|it| it.opener.task.identity.task);
+            let taken = fs.node.lock(lock.span(named.inode), BUSY_GRACE);
+            let taken = weir_fs::in_name_of(taker, taken).await;
             // After a loss, another node may have had the range in between.
             let wide = wide.upgrade().filter(|wide| !wide.taken.is_lost());
             let Some((taken, wide)) = taken.map(Arc::new).zip(wide) else { continue };
@@ -210,7 +213,7 @@ pub(crate) async fn claim(
         // Another node's unlock is logged just after it returns.
         false => (Awaited::Cluster, BUSY_GRACE),
     };
-    call.wait(path, awaited, call.fs.node.lock(span, patience)).await
+    call.wait(path, awaited, call.process().task.signed(call.fs.node.lock(span, patience))).await
 }
 
 /// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.
