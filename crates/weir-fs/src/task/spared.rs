@@ -1,7 +1,7 @@
 //! What an attempt or a repeat removes of earlier outputs is kept until it has ended. A command that clears its
 //! outputs may go on to find that its inputs have been freed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -26,6 +26,8 @@ pub struct Spared {
     night_began: u64,
     /// What it may still keep of other files. It may have removed those to make room.
     share_bytes: AtomicU64,
+    /// Its own earlier outputs beyond that share. They go if it turns out to need their room.
+    surplus: Mutex<Vec<(ShardId, GenId)>>,
     /// Where it has spared any.
     shards: Mutex<BTreeSet<ShardId>>,
     has_missed_input: AtomicBool,
@@ -51,13 +53,14 @@ impl Spared {
             frees_since: frees_since.into(),
             night_began: started.night_began,
             share_bytes: (memory_bytes / SHARE_OF_MEMORY).into(),
+            surplus: Mutex::default(),
             shards: Mutex::default(),
             has_missed_input: false.into(),
         }
     }
 
     /// The change that removes `entry`, if that has anything to spare. Only its own task's files count,
-    /// unless it `may_be_a_peers` output.
+    /// unless it `may_be_a_peers` output. What is given beside it is for [`Self::note_surplus`].
     pub fn removal(
         &self,
         node: &Fs<impl Host>,
@@ -65,7 +68,7 @@ impl Spared {
         entry: &Entry,
         may_be_a_peers: bool,
         is_by_writer: bool,
-    ) -> Option<ShardOp> {
+    ) -> Option<(ShardOp, Vec<GenId>)> {
         let (dir, by) = (place.dir, self.attempt);
         // Another match may stand for the same inputs. A file does not say which step has written it.
         let is_its_steps = |rule: &FileRule| match &rule.writer {
@@ -85,10 +88,37 @@ impl Spared {
                 && (own.is_some_and(|it| it.number > since.min(self.frees_since.load(Relaxed)))
                     || (own.is_some() || may_be_output) && fits())
         };
-        (node.may_spare() && entry.generations().any(is_spared)).then(|| {
-            self.shards.lock().insert(dir.shard());
-            ShardOp::Leftover(LeftoverOp::Spare { dir, name: place.name.clone(), by, is_by_writer })
-        })
+        node.may_spare().then_some(())?;
+        let is_own = |it: &&Generation| {
+            it.is_result_before(by) && it.signature.is_some_and(|it| it.may_precede(by))
+        };
+        let surplus = match entry.generations().any(is_spared) {
+            true => Vec::new(),
+            false => Some(Vec::from_iter(entry.generations().filter(is_own).map(|it| it.id)))
+                .filter(|it| !it.is_empty())?,
+        };
+        self.shards.lock().insert(dir.shard());
+        let name = place.name.clone();
+        Some((ShardOp::Leftover(LeftoverOp::Spare { dir, name, by, is_by_writer }), surplus))
+    }
+
+    /// Follows a [removal](Self::removal) in `dir`.
+    pub fn note_surplus(&self, dir: DirId, surplus: Vec<GenId>) {
+        self.surplus.lock().extend(surplus.into_iter().map(|id| (dir.shard(), id)));
+    }
+
+    /// For a task whose file finds no room. It has come as far as to write, so it probably has its inputs.
+    pub fn give_room(&self, node: &Fs<impl Host>) {
+        if self.has_missed_input.load(Relaxed) {
+            return;
+        }
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        self.surplus.lock().drain(..).for_each(|(at, id)| by_shard.entry(at).or_default().push(id));
+        for (shard, ids) in by_shard {
+            let (own, op) = (node.clone(), ShardOp::Leftover(LeftoverOp::LetGo(ids)));
+            // Only a retired node is refused.
+            node.spawn(async move { drop(own.call(Request::Shard(shard, op)).await) });
+        }
     }
 
     /// For a repeat that has found inputs of its earlier run still there.

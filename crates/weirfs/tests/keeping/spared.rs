@@ -181,6 +181,16 @@ fn a_large_file_that_another_match_or_an_unnamed_run_has_written_gives_its_room_
 }
 
 #[test]
+fn it_does_so_too_for_a_second_copy() {
+    let rules = "steps.cal.sink = true
+        files = [{ path = 'raw', readers = ['cal'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
+    for node in [0, 1, 2] {
+        cluster.task(node, "cal", "rm -f latest; head -c 60M /dev/zero > latest").succeeds();
+    }
+}
+
+#[test]
 fn so_does_one_of_a_repeat_whose_input_is_still_there() {
     let rules = "steps.archive.sink = true\nsteps.cal.sink = true
         files = [{ path = 'raw', readers = ['cal', 'archive'], keep = 'until-read' }]";
@@ -207,4 +217,33 @@ fn a_shared_input_that_is_still_there_does_not_cost_a_repeat_its_large_output() 
     job().fails_with("No data available");
     cluster.weir(&["salvage", "--restore", "cube"]).succeeds();
     assert_eq!(read(&cluster, "cube | wc -c"), format!("{}\n", (4 << 20) + 2));
+}
+
+#[test]
+fn a_requeued_task_with_no_id_keeps_a_large_output() {
+    let rules = "steps.r.sink = true
+        files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
+    cluster.task(0, "w", "head -c 4M /dev/zero > raw").succeeds();
+    let job = || cluster.task(1, "r", "rm -f out; cp raw out");
+    job().succeeds();
+    wait_freed(&cluster, "raw");
+    job().fails();
+    cluster.weir(&["salvage", "--restore", "out"]).succeeds();
+    assert_eq!(cluster.task(0, "look", "wc -c < out").succeeds().trim(), "4194304");
+}
+
+#[test]
+fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs() {
+    let rules = "steps.check.sink = true\nsteps.r.sink = true
+        files = [{ path = 'raw*', readers = ['r', 'check'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
+    cluster.task(0, "w", "echo 1 > raw1; head -c 4M /dev/zero > raw2").succeeds();
+    let job = || named(&cluster, 1, "r", "a", "rm -f out; cat raw1 raw2 > out");
+    job().succeeds();
+    cluster.task(2, "check", "cksum raw2").succeeds();
+    wait_freed(&cluster, "raw2");
+    job().fails_with("No data available");
+    cluster.weir(&["salvage", "--restore", "out"]).succeeds();
+    assert_eq!(cluster.task(0, "look", "wc -c < out").succeeds().trim(), "4194306");
 }

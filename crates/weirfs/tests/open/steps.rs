@@ -119,37 +119,6 @@ fn a_flag_that_is_mended_under_its_attempt_has_one_success() {
 }
 
 #[test]
-fn a_requeued_task_with_no_id_keeps_a_large_output() {
-    let rules = "steps.r.sink = true
-        files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
-    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
-    cluster.task(0, "w", "head -c 4M /dev/zero > raw").succeeds();
-    let job = || cluster.task(1, "r", "rm -f out; cp raw out");
-    job().succeeds();
-    wait_until("its freeing", || is_freed(&cluster, "raw"));
-    job().fails();
-    let is_kept = cluster.weir(&["salvage", "--restore", "out"]).status.success();
-    let answers = Answers { right: true, wrong: false };
-    known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
-}
-
-#[test]
-fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs() {
-    let rules = "steps.check.sink = true\nsteps.r.sink = true
-        files = [{ path = 'raw*', readers = ['r', 'check'], keep = 'until-read' }]";
-    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
-    cluster.task(0, "w", "echo 1 > raw1; head -c 4M /dev/zero > raw2").succeeds();
-    let job = || named(&cluster, 1, "r", "a", "rm -f out; cat raw1 raw2 > out");
-    job().succeeds();
-    cluster.task(2, "check", "cksum raw2").succeeds();
-    wait_until("its freeing", || is_freed(&cluster, "raw2"));
-    job().fails_with("No data available");
-    let is_kept = cluster.weir(&["salvage", "--restore", "out"]).status.success();
-    let answers = Answers { right: true, wrong: false };
-    known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
-}
-
-#[test]
 fn an_input_is_freed_once_new_rules_drop_the_reader_that_it_waited_for() {
     let rules = |readers| {
         format!(

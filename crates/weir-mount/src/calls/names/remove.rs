@@ -47,6 +47,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
             && !process.task.earlier().is_some_and(|it| it.may_have_read(&place.path));
         spared.removal(&call.fs.node, &place, entry, may_be_a_peers, is_by_writer)
     });
+    let (sparing, surplus) = sparing.unzip();
     let unlink = sparing.unwrap_or(match is_by_writer {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
@@ -56,6 +57,9 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         Outcome::Absent(generations) => generations,
         _ => Vec::new(),
     };
+    if let Some((spared, surplus)) = process.task.spared().zip(surplus) {
+        spared.note_surplus(place.dir, surplus);
+    }
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     deleted(call, &place, entry, &absent).await
 }
