@@ -9,6 +9,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 
 use crate::places::Target;
@@ -59,7 +61,6 @@ pub fn inputs_of<T>(pid: u32, pick: impl Fn(&Path) -> Option<T>) -> Vec<(T, Opti
 pub fn piped_from(pid: u32) -> Vec<(u32, PathBuf)> {
     let link =
         |pid: u32, fd: u8| std::fs::read_link(format!("/proc/{pid}/fd/{fd}")).unwrap_or_default();
-    let is_pipe = |path: &PathBuf| path.as_os_str().as_bytes().starts_with(b"pipe:");
     let (mut pipes, mut found) = (vec![link(pid, 1)], Vec::new());
     if !is_pipe(&pipes[0]) {
         return found;
@@ -76,6 +77,24 @@ pub fn piped_from(pid: u32) -> Vec<(u32, PathBuf)> {
         }
     }
     found
+}
+
+/// Whether a process's standard output is a pipe that nobody reads any more.
+pub fn has_broken_pipe(pid: u32) -> bool {
+    let link = format!("/proc/{pid}/fd/1");
+    let is_broken = || {
+        std::fs::read_link(&link).ok().filter(|it| is_pipe(it))?;
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let pipe = rustix::fs::open(&link, flags, Mode::empty()).ok()?;
+        let mut polled = [PollFd::new(&pipe, PollFlags::OUT)];
+        poll(&mut polled, Some(&Timespec::default())).ok()?;
+        Some(polled[0].revents().contains(PollFlags::ERR))
+    };
+    is_broken() == Some(true)
+}
+
+fn is_pipe(target: &Path) -> bool {
+    target.as_os_str().as_bytes().starts_with(b"pipe:")
 }
 
 /// Each descriptor's link in `/proc`, and where that leads.

@@ -23,7 +23,7 @@ use crate::commands::outcome::{
     await_unfinished, check_commits, has_failed_file, outlast_inputs, report, settle, shortened,
 };
 use crate::commands::parts::{Parts, TaskEnd};
-use crate::commands::redirected::{Held, Redirected, date_dirs};
+use crate::commands::redirected::{Held, Redirected, date_dirs, piped_results};
 use crate::commands::{fence, harvest, retry};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
@@ -254,11 +254,19 @@ impl End {
         found.unfinished.append(&mut found.redirected.own);
         let has_inputs = !found.read.is_empty();
         let (is_branch, has_ranks) = (run.kin.head.is_some(), found.harvest.is_some());
-        let lacks_an_output = !state.failed_borrowed().is_empty()
+        let mut lacks_an_output = !state.failed_borrowed().is_empty()
             || state.missing.has_any()
             || found.harvest.as_ref().is_some_and(|it| it.lacks_an_output);
         let has_result = found.harvest.as_ref().is_some_and(|it| it.has_result)
             || (has_inputs || is_branch) && self.has_result().await;
+        let Parts { fs, state, run, pid, .. } = &*self.task;
+        // What it has shown may be a mere stamp, beside the result that it has printed.
+        if has_result && state.work().is_none() {
+            match piped_results(fs, &run.step, *pid).await {
+                Some(piped) => self.found.unfinished.extend(piped),
+                None => lacks_an_output = true,
+            }
+        }
         let redirected = std::mem::take(&mut self.found.redirected);
         if has_result {
             self.found.held = redirected.sync(&self.task.fs).await;

@@ -15,7 +15,10 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
-use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
+use weir_process::descriptors::{
+    has_broken_pipe, is_standard_error, is_standard_input, open_for_reading, open_for_writing,
+    piped_from,
+};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
 use crate::calls::caller::handed_marks::in_mounts;
@@ -127,6 +130,21 @@ impl Held {
     pub async fn released(self) -> bool {
         !join_all(self.0.iter().map(|it| make_safe(it))).await.contains(&false)
     }
+}
+
+/// The results of `step` that the rest of a pipeline is writing, behind the `weir run` that has `pid`.
+/// `None` if what the task has printed may be lost already: a pipe is broken, or such a file does not grow here.
+pub(super) async fn piped_results(fs: &Fs, step: &str, pid: u32) -> Option<Vec<Arc<GrowingFile>>> {
+    let look = move || {
+        let rest = Vec::from_iter(piped_from(pid).into_iter().map(|(pid, _)| pid));
+        let written = Vec::from_iter(rest.iter().flat_map(|&pid| open_for_writing(pid)));
+        (!rest.into_iter().chain([pid]).any(has_broken_pipe)).then_some(written)
+    };
+    let (written, pipeline) = (tokio::task::spawn_blocking(look).await.ok()??, fs.node.pipeline());
+    let paths = BTreeSet::from_iter(written.iter().filter_map(|it| in_mounts(fs, it)));
+    let results = paths.into_iter().filter(|it| pipeline.is_result_of(step, it));
+    let results = results.filter(|it| !is_standard_error(pid, it));
+    results.map(|path| fs.growing_files.within(&path).find(|it| !it.is_deleted())).collect()
 }
 
 /// Tells the directories that fire on the task's step that it has worked in them, if another has opened

@@ -102,6 +102,27 @@ fn rows_that_go_through_a_pipe_or_into_a_file_with_no_rule_free_nothing() {
     }
 }
 
+/// journal/bugs/side-file-frees-the-input-of-a-lost-result.md
+#[test]
+fn a_stamp_frees_nothing_until_the_result_at_the_end_of_its_pipe_commits() {
+    let cluster = with_input("", "");
+    let run = format!("{} sh -c 'echo ok > cal/stamp; cat raw/a", run_on_1(&cluster));
+    let await_scratch = |name| format!("until [ -e $SCRATCH/{name} ]; do sleep 0.02; done");
+    let (opened, gone) = (await_scratch("opened"), await_scratch("gone"));
+    let pipe = |last| {
+        let rest = format!("exec > cal/rows; touch $SCRATCH/opened; rows=$(cat); {last}");
+        format!("rm -f $SCRATCH/opened; {{ {opened}; {run}'; }} | cat | {{ {rest}; }}")
+    };
+    let broken = format!("{run}; {gone}' | {{ read -r _; exec <&-; touch $SCRATCH/gone; }}");
+    for line in [broken, pipe("echo $rows; kill -9 $BASHPID")] {
+        cluster.shell(1, &line).wait();
+        assert!(stays(&cluster, "raw/a"), "{line}");
+    }
+    cluster.shell(1, &pipe("echo $rows")).succeeds();
+    wait_freed(&cluster, "raw/a");
+    assert_eq!(read(&cluster, "cal/rows"), "sky\n");
+}
+
 /// journal/bugs/output-removed-under-its-task-frees-its-input.md
 #[test]
 fn one_of_two_outputs_that_its_own_step_removes_keeps_the_input() {
