@@ -59,6 +59,8 @@ impl<'t> Outputs<'t> {
         } else if let Err(cause) = self.try_to_seal(state.stores.written()).await {
             state.fail(&cause);
             self.abort(&cause).await;
+        } else if state.sources.frees_from_disk.load(std::sync::atomic::Ordering::Relaxed) {
+            fs.node.sync_outputs(Vec::new(), super::harvest::sealed_by(state)).await;
         }
     }
 

@@ -81,6 +81,9 @@ pub(crate) struct Sources {
     pub shelf: Shelf,
     /// How many files it has opened through the mount since the shelf's session began.
     pub opens: AtomicU64,
+    /// Whether an output is to free one that is on a disk, and the outputs that have been put there for that.
+    pub frees_from_disk: std::sync::atomic::AtomicBool,
+    pub synced_outputs: tokio::sync::Mutex<std::collections::HashSet<GenId>>,
 }
 
 #[derive(Default)]

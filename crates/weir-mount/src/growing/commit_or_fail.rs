@@ -185,6 +185,9 @@ impl GrowingFile {
                 inputs.clear();
             } else if node.is_any_opened_on_disk(task.sources.kept_until(&place.path)).await {
                 self.writer.hurry_to_disk();
+                if let Some(table) = self.table.upgrade() {
+                    table.protect_companions(&task, self.id).await;
+                }
             }
             // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.
             if let Some(run) = task.run.as_ref().filter(|it| !it.has_succeeded.load(Relaxed))

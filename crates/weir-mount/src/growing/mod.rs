@@ -7,6 +7,7 @@
 pub mod after_close;
 pub mod append_turns;
 pub mod commit_or_fail;
+mod companions;
 pub mod death;
 pub mod extensions;
 mod failed_task;

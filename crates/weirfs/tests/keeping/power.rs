@@ -49,6 +49,16 @@ fn and_if_a_worker_makes_it() {
 }
 
 #[test]
+fn and_if_a_flag_beside_the_output_frees_it() {
+    let keep = "{ until = 'cal/done' }";
+    for flag in ["touch cal/done", "echo > cal/soon; cat cal/soon; mv cal/soon cal/done"] {
+        outlasts_a_crash(keep, by_task(&format!("cat raw/a > cal/a; {flag}")));
+    }
+    let line = "cat raw/a > cal/a; sleep 0.2; touch cal/done";
+    outlasts_a_crash(keep, |cluster| drop(ends(cluster, worker(cluster, 1, "raw/*", line), 0)));
+}
+
+#[test]
 fn and_if_it_commits_after_its_task() {
     let rules = "steps.r.sink = true
         files = [
@@ -87,12 +97,6 @@ fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
 fn and_if_the_input_was_synced_after_the_first_of_two_readers() {
     let tasks = [("first", "cat raw > out"), ("second", "sync raw; cat raw")];
     is_known_to_lose_both("readers = ['first', 'second'], keep = 'until-read'", &tasks);
-}
-
-#[test]
-fn and_if_a_flag_beside_the_output_frees_it() {
-    let tasks = [("r", "sync raw; cat raw > out; touch done")];
-    is_known_to_lose_both("keep = { until = 'done' }", &tasks);
 }
 
 #[test]

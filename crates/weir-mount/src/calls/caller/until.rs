@@ -93,6 +93,8 @@ pub(super) async fn will_rename(
             let on_disk = node.is_any_opened_on_disk(task.sources.kept_until(&path));
             if call.wait(&to.path, Awaited::Cluster, on_disk).await? {
                 call.wait(&to.path, Awaited::Cluster, node.sync_committed(id)).await?;
+                let others = call.fs.growing_files.protect_companions(task, id);
+                call.wait(&to.path, Awaited::Cluster, others).await?;
             }
             let log = async {
                 if let Some((earlier, path)) = task.earlier().zip(first) {
