@@ -10,8 +10,8 @@ On 500 machines one silent node thus held a scan for 12.4 s, and no slow attempt
 3. It does so twice, since a growing file may be renamed into a shard that has been told from one that has not.
 4. It logs `RootOp::Oust`, which ends the earlier run in the root group, and starts its command.
 
-A shard answers "busy" while the old node holds a lock there, is renaming out of it, or writes a file that a shell may have opened for the task. Only the node can give those up, so the repeat then waits for it as before.
-Locks belong to nodes, so another task's lock on that node has the same effect.
+A shard answers "busy" while the old run may hold a lock there, or its node is renaming out of it, or writes a file that a shell may have opened for the task. Only the node can give those up, so the repeat then waits for it as before.
+[Most locks of that node's other tasks](bugs/gathering-keeps-a-silent-node-from-being-fenced.md) do not count.
 
 `RootOp::Move` fences an attempt of `weir work` and queues its match again in one entry, with no attempt used. The next attempt does steps 2 to 4. An attempt logs `RootOp::Anchor` before it does what cannot be restored, and is then not moved.
 

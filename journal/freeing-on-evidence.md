@@ -8,10 +8,10 @@ into a file that a shell had opened, down a pipe, through `tee`, or outside the 
 An `"until-read"` file goes only if the task that read it has an output under a rule of its own step, and has lost none that it began. A step whose results go elsewhere says `sink = true`.
 A reader that is neither is refused. Rules that a cluster has stored still open, and free nothing for such a reader. Under `until`, only the first task that opened the output counts.
 
-This deleted the survey of a task's pipeline in `/proc`, the share of a node's room for provisional successes, the guard on a log, and the excuse for files that a step's tasks share.
+This deleted most of the survey of a task's pipeline in `/proc`, the share of a node's room for provisional successes, the guard on a log, and the excuse for files that a step's tasks share.
 Logs that hold a guard still replay, and it still binds.
 
-An input that stays for want of a result gets a note in its list of readers that stands for no reader, so `weir status` can name it with no new record.
+An input that stays for want of a result gets a note in its list of readers that stands for no reader, so `weir status` can name it with no new record. By the same note it moves to the overflow, if there is one.
 
 ## What it costs
 
@@ -31,9 +31,9 @@ An input that stays for want of a result gets a note in its list of readers that
 |---|---|
 | Also drop the wait for a log's second copy | It is no guess, and costs one round trip. Without it a sink could free an input whose only row is on one node |
 | Count a task's own removal of a ruled output as a loss | Every program that writes a draft beside its output, and removes it, would free nothing |
-| Keep every ruled output that its step removes until the task succeeds | An earlier try, whose code was not kept, did so. Testing found two new losses in the code that puts such an output back, and a task that removed outputs to make room could wait for ever. The limit of a 32nd stays, and so does [its bug](bugs/retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) |
+| Keep every ruled output that its step removes until the task succeeds | An earlier try, whose code was not kept, did so. Testing found two new losses in the code that puts such an output back, and a task that removed outputs to make room could wait for ever. Now [a repeat keeps its own](bugs/retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) until it needs their room, with the code that was there. Other tasks' outputs keep the limit of a 32nd |
 
 ## Not done
 
-Inputs that stay do not move to the overflow. A [moved ticket](bugs/moved-ticket-frees-a-failed-attempts-input.md), a [file that fills under its task](bugs/full-file-frees-a-failed-tasks-input.md)
-and a [power cut after a freeing](bugs/power-cut-after-a-freeing-takes-both.md) are as before.
+A [moved ticket](bugs/moved-ticket-frees-a-failed-attempts-input.md) and a [file that fills under its task](bugs/full-file-frees-a-failed-tasks-input.md) are as before.
+So are two kinds of [power cut after a freeing](bugs/power-cut-after-a-freeing-takes-both.md).

@@ -9,4 +9,8 @@ On five idle servers, a repeat took 0.3 and 0.5 s. With one reader on the paused
 
 **Tests.** The outside check's rule `fence`, in the faults whose names end in `past_a_fence`.
 
-**What is left.** A `rmdir`, and a `rename` of a folder, take locks too. One that is under way on the silent node makes every fence there wait, whichever task it belongs to.
+**Other tasks' locks** had the same effect, as did those that a `rmdir` or a folder's `rename` takes. Now 16 bits of a lock's id tell which task asked for it, which needs no new record.
+An attempt of `weir work` waits only for its own. Another task also waits for any lock on a file, since its shell may have taken that for it, as `flock 9` does. Two tasks that share those bits cost a wait, and never a wrong answer.
+The core's `it_waits_for_its_own_tasks_locks_…` tests that.
+
+**What is left.** A rename between two shards that is under way on the silent node still makes every fence there wait.

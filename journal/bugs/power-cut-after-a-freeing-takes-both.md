@@ -16,10 +16,13 @@ To keep such an input for another minute was turned down, since a cluster that s
 **Cost.** For each input that a task frees, a lookup and a question to each holder, until one says yes. A step that lags by a minute, or whose inputs have spilled, waits for a disk to take each output, where that used to follow a minute later.
 Its outputs then count as on disk for the next step.
 
+**A flag beside the output.** Under `until`, only the awaited file went to disk, though it may be an empty flag. Now its task's other outputs go there first, and the flag waits up to 10 s for the commits that are under way. An attempt's go before its success is logged.
+The outputs of its ranks on other nodes do not.
+
 **Tests.** Those in `keeping power`.
 
 **Open.** An output that `--spill` has no room for stays in memory. To hold its input back would stall a full cluster, which only freeing can empty.
 An input that goes to disk after one reader has ended, and is freed by another, can also take the first one's output with it. Its freeing would have to know that task's files, which no log has.
-Independent testing of the fix found two more ways under `until`, for which there was no time. A flag goes to disk, and not the output that its task wrote beside it. Under `any_version`, a task that never opened the input does not know of it.
+Independent testing of the fix found another way: under `any_version`, a task that never opened the input does not know of it.
 Nor does a shell's file count if the success does not wait for it, as with a log beside another output.
-The last three tests in `keeping power` are marked as known to fail.
+The last two tests in `keeping power` are marked as known to fail.

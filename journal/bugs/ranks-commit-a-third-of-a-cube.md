@@ -7,6 +7,6 @@
 **Cause.** One node at a time writes a file, and each rank is a task by itself. Nothing ties the file to the ranks that were refused.
 
 **Open.** To fail a file for any refused writer was weighed by reading, and turned down. A task that races for a name, or tries a database again after `EBUSY`, makes the same `open`. It would destroy its rival's good file, which may be data that cannot be recorded again.
-The ranks must declare that they are one task.
+The ranks must declare that they are one task, with [`weir run --join`](../ranks-as-one-task.md). Any `EBUSY` then fails that task, and all its files.
 
-**Test.** There is none.
+**Test.** `work ranks` has that case. There is none for ranks that do not join.

@@ -19,5 +19,5 @@ Surviving inputs now count only if every `"until-read"` rule of the step lets a 
 Independent testing showed that cost: a repeat whose own input has been written again stalls if two outputs do not fit, where 0.10.0 succeeds (`repeat-with-new-input-stalls-on-its-removed-output`). In one long run it had not been given `ENOSPC` after 11 minutes. The fix stays, since the loss was worse. `open limits::a_repeat_whose_input_has_come_again_…` marks the stall.
 
 **Still open.** A task may remove a file to make room, and [stalled](finished-match-runs-again-on-freed-input.md) if that was kept. So all are kept only where the inputs have probably gone: for tonight's outputs that name an input under `until`, and in a repeat with `--task` that finds none of its earlier inputs still kept (`repeats-rm-makes-no-room`).
-Others are kept up to a 32nd of a node's memory. `open steps::a_requeued_task_with_no_id_keeps_a_large_output` marks the rest.
-So does `…::a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs`. A shard knows only which of a task's inputs are still kept, and to know how many there were needs a new record in the log.
+Other outputs of its own earlier runs were kept only up to a 32nd of a node's memory. Now the rest are kept too, until one of the task's files finds no room, for itself or for its second copy. A task that has been refused a freed input keeps them even then.
+`keeping spared::a_requeued_task_with_no_id_keeps_a_large_output` and the next test that. So an output is still lost if its task fills a node, and only then asks for a freed input.

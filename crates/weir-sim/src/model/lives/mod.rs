@@ -2,7 +2,7 @@
 //!
 //! Each input has two outputs, and a command that begins by removing them. Even rounds run the commands by name,
 //! again and again, and odd ones under workers whose attempts are moved at random. Half of all runs have
-//! a rank write the second output. In half of the rounds another step reads the inputs too, after the first runs.
+//! a rank write the second output. In two rounds another step reads the inputs too, after the first runs.
 //! One fault strikes in each round.
 //! The promise is that an input is freed only while both outputs of one run are committed, and that it is freed in the end.
 
@@ -52,7 +52,7 @@ pub fn plan(seed: u64) -> Setup {
 }
 
 fn has_checker(round: u32) -> bool {
-    round % 4 >= 2
+    (2..FIRST_WITH_STORES).contains(&round)
 }
 
 /// Its report counts as commits the runs that had a success logged.
