@@ -190,7 +190,7 @@ These changed with the fixes that came next, and have had no second reader.
 
 | Test | Change |
 |---|---|
-| Three of `handles locks`, on a directory's lock without the library | They demanded that holders take turns, and now demand [the refusal](bugs/directory-flock-has-two-holders.md) |
+| Three of `handles locks`, and one each of `calls locks` and `handles shelf`, on a directory's lock without the library | They demanded that holders take turns, and now demand [the refusal](bugs/directory-flock-has-two-holders.md) |
 | `so_does_slurms_however_late…`, which was marked | It sends `SIGCONT` first, as Slurm does. Its predecessor signalled only the command |
 | `hosts ssh::nor_does_it_if_its_clock_is_ahead`, which was marked | Tomorrow's date is planted before the start, since a running server no longer writes its clock's |
 | `a_copy_of_the_cluster…` and `nor_does_a_start_after_a_discard…`, which were marked | One has a real copy where it had a restore. The other unmounts a disk where it renamed a folder, which another test demands is made again |

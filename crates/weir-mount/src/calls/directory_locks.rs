@@ -154,9 +154,14 @@ async fn refuse_lock(fs: &Fs, dir: &OpenDir, began: Instant) -> Result<()> {
     let found = &mut *dir.found.lock().await;
     if found.looked_at <= Some(began) {
         let now = Instant::now();
-        let lockers = found.flocks.lockers(dir.opener.pid, &fs.mountpoint).await;
         let is_told = |&locker: &u32| fs.sharing.unlisted.is_announced(dir.inode(), locker);
-        (found.is_locked, found.looked_at) = (!lockers.iter().all(is_told), Some(now));
+        let mut is_locked = true;
+        // One of the library's may have been closed, and so forgotten, since the first look saw it.
+        for _ in 0..2 {
+            is_locked = is_locked
+                && !found.flocks.lockers(dir.opener.pid, &fs.mountpoint).await.iter().all(is_told);
+        }
+        (found.is_locked, found.looked_at) = (is_locked, Some(now));
     }
     match found.is_locked {
         true => Err(Why::LocalLock.at(&dir.path)),

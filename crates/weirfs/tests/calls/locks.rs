@@ -151,19 +151,14 @@ fn the_maker_of_a_lock_directory_is_told_the_true_size() {
 }
 
 #[test]
-fn a_directorys_lock_holds_for_a_task_that_is_started_under_it() {
+fn a_task_that_is_started_under_a_directorys_lock_is_refused() {
     let cluster = after("mkdir db; echo 0 > db/count");
-    let add = |node, pause| {
-        let run = format!("$WEIR run --step add --task {node} --node {} --", cluster.name(node));
-        let update = format!("read n < db/count; {pause}; echo $((n + 1)) > db/count");
-        cluster.shell(node, &format!("flock db {run} bash -ec '{update}'"))
-    };
-    let first = paused(add(0, PAUSE));
-    let mut second = add(1, "true");
-    second.assert_blocked();
-    finish(first);
-    second.succeeds();
-    assert_eq!(look(&cluster, "cat db/count"), "2\n");
+    let run = format!("$WEIR run --step add --task 1 --node {} --", cluster.name(0));
+    let update = "echo 1 > db/count || true";
+    cluster
+        .shell(0, &format!("flock db {run} bash -ec '{update}'"))
+        .fails_with("lock a file instead");
+    assert_eq!(look(&cluster, "cat db/count"), "0\n");
 }
 
 #[test]

@@ -257,18 +257,12 @@ fn a_lock_on_a_taken_file_holds_between_nodes_and_ends_with_its_close() {
 }
 
 #[test]
-fn a_directory_lock_that_the_library_has_not_seen_still_guards_the_files() {
-    let (cluster, mut task) = stocked();
-    let mut writer = Python::start(&cluster, 2, "make");
-    writer.run("folder = os.open('cal/s', O_RDONLY); flock(folder, LOCK_EX)");
+fn a_directory_lock_that_the_library_has_not_seen_is_refused_though_the_file_is_on_the_shelf() {
+    let (_cluster, mut task) = stocked();
     task.run("folder = os.open('cal/s', O_RDONLY)");
     assert_eq!(task.ask(&format!("libc.syscall({}, folder, LOCK_EX)", libc::SYS_flock)), "0");
-    task.send("get('cal/s/0')");
-    task.assert_blocked();
-    writer.run("put('cal/s/0', b'new'); os.close(folder)");
-    writer.exit().succeeds();
-    assert_eq!(task.answer(), "new");
-    task.exit().succeeds();
+    assert_eq!(task.ask("get('cal/s/0')"), "ENOLCK");
+    task.exit().fails();
 }
 
 #[test]
