@@ -67,7 +67,7 @@ id! {
         Dir(DirId),
         /// As much of a directory's entries as a listed reader's listing shows.
         Members(DirId),
-        /// A directory's committed files, for a leader that keeps others until those. It trails a burst of commits.
+        /// A directory's committed files and stores, for a leader that keeps others until those. It trails a burst of commits.
         Outputs(DirId),
     }
 }

@@ -87,14 +87,19 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    /// `None` unless `entry`, which is at `path`, is a file or a store that has committed.
+    /// Whether `entry` is a file or a store that has committed.
+    pub(crate) fn may_be(entry: &Entry) -> bool {
+        let output = entry.file().map(|file| &file.current).or(entry.store.as_deref());
+        output.is_some_and(|it| it.state.sum().is_some())
+    }
+
+    /// `None` unless `entry`, which is at `path`, [may be](Self::may_be) one.
     pub fn new(path: Name, entry: Entry) -> Option<Self> {
-        let is_condensed = entry.is_condensed();
+        let is_condensed = Self::may_be(&entry).then(|| entry.is_condensed())?;
         let mut output = match entry.kind {
             crate::Kind::File(file) => file.current,
             _ => *entry.store?,
         };
-        output.state.sum()?;
         output.made_from.sort_unstable();
         Some(Self { path, output, is_condensed })
     }

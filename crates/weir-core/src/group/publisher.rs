@@ -11,7 +11,7 @@ use crate::change::Change;
 use crate::message::{Body, ToView, Update};
 use crate::outbox::Outbox;
 use crate::view::{PULSE_EVERY, Views};
-use crate::{Entries, Entry, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
+use crate::{Awaited, Entries, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 
 /// The most children that a node below the leader has while none has failed.
 const FAN_OUT: usize = 4;
@@ -131,9 +131,10 @@ impl Publisher {
         match change {
             Change::Entry(name, entry) => {
                 published.paces[1] += 1;
-                published
-                    .changes
-                    .push(Change::Entry(name.clone(), entry.clone().filter(|it| is_committed(it))));
+                published.changes.push(Change::Entry(
+                    name.clone(),
+                    entry.clone().filter(|it| Awaited::may_be(it)),
+                ));
             }
             Change::Entries(_) => published.changes = vec![change.clone()],
             // Only its version counts, which a proof waits for.
@@ -183,14 +184,10 @@ impl Publisher {
     }
 }
 
-fn is_committed(entry: &Entry) -> bool {
-    entry.file().is_some_and(|file| file.current.state.sum().is_some())
-}
-
 /// What [`Topic::Outputs`] starts with. Other files do no harm there, so they are sifted out only while few have committed.
 pub(super) fn outputs(all: &Entries) -> Entries {
     let mut some = Entries::default();
-    for (nth, (name, entry)) in all.iter().filter(|(_, it)| is_committed(it)).enumerate() {
+    for (nth, (name, entry)) in all.iter().filter(|(_, it)| Awaited::may_be(it)).enumerate() {
         if nth == MOST_SIFTED {
             return all.clone();
         }
