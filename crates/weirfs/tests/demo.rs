@@ -97,7 +97,7 @@ mod as_root {
     fn start_night(options: &str) -> (Sandbox, Running) {
         let words = format!(
             "bench night --json --hosts 5 --tasks 2 --scan-seconds 0.5 --chunk 300KB \
-             --parts 3 --busy-one-in 4 --memory 64MiB --ingest-memory 64MiB --prefault false \
+             --pieces 3 --busy-one-in 4 --memory 64MiB --ingest-memory 64MiB --prefault false \
              --lead 1 --seed 1 {options}"
         );
         start(&words.split_whitespace().collect::<Vec<_>>())
@@ -120,6 +120,15 @@ mod as_root {
             ("file_bytes_sent_for_each_written", "weir"),
         ] {
             assert!(report["night"][figure][system].as_f64() > Some(0.0), "{report:#}");
+        }
+    }
+
+    #[test]
+    fn parts_image_a_night_and_their_planes_add_up() {
+        let report = night("--parts --slow-mbit 100");
+        for system in ["weir", "plain_tcp"] {
+            let image = &report["night"]["last_close_to_summed_image_worst_scan_s"][system];
+            assert!(image.as_f64() > Some(0.0), "{report:#}");
         }
     }
 

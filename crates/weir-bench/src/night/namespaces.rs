@@ -77,11 +77,12 @@ fn connect(plan: &Plan, host: u32) -> Result<()> {
     );
     feed(&["ip", "-batch", "-"], &outside)?;
     feed(&["ip", "-netns", &name, "-batch", "-"], &inside)?;
-    if plan.mbit > 0 {
-        let cap = format!("root tbf rate {}mbit burst 256kb latency 10ms\n", plan.mbit);
-        feed(&["tc", "-batch", "-"], &format!("qdisc add dev {name} {cap}"))?;
-        feed(&["tc", "-netns", &name, "-batch", "-"], &format!("qdisc add dev eth0 {cap}"))?;
-    }
+    let cap = |device: &str, mbit| match mbit {
+        0 => String::new(),
+        _ => format!("qdisc add dev {device} root tbf rate {mbit}mbit burst 256kb latency 10ms\n"),
+    };
+    feed(&["tc", "-batch", "-"], &cap(&name, plan.mbit))?;
+    feed(&["tc", "-netns", &name, "-batch", "-"], &cap("eth0", plan.sending_mbit(host)))?;
     Ok(())
 }
 

@@ -1,8 +1,8 @@
 //! The night's limit: the same programs and bytes over plain TCP.
 //!
 //! Each file has a connection, straight to the host that will read it, where a calibrated one waits
-//! in memory. One barrier stands for a directory's firing. There is no encryption, log, second copy
-//! or plane, and a host's tasks are threads.
+//! in memory. One barrier stands for a directory's firing. There is no encryption, log or second
+//! copy, a plane is kept only if it is to be added, and a host's tasks are threads.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
@@ -108,6 +108,8 @@ impl Wires {
             lab.pause()?;
             while let Some(scan) = scans.next_if(|scan| plan.launch_us(*scan) <= clock.now_us()) {
                 tasks.extend(ranks.iter().map(|&rank| start(Duty::Rank { scan, rank })));
+                let sums = plan.summing_host() == Some(self.host);
+                tasks.extend(sums.then(|| start(Duty::Sum { scan })));
             }
             for task in tasks.extract_if(.., |task| task.is_finished()) {
                 task.join().ok().context("a task panicked")??;
@@ -143,7 +145,10 @@ impl Wires {
         }
         let (filled, blocks) = mpsc::channel();
         let held = Held { blocks, block: Vec::new(), offset: 0, pool: self.pool.clone() };
-        offer(Stage::Calibrated, Box::new(held));
+        offer(
+            if kind == Stage::Plane as u64 { Stage::Plane } else { Stage::Calibrated },
+            Box::new(held),
+        );
         loop {
             let mut block = self.pool.lock().unwrap().pop().unwrap_or_default();
             block.resize(BLOCK_BYTES, 0);
@@ -179,7 +184,8 @@ impl Medium for Wires {
         let reader = match stage {
             Stage::Raw => plan.host_of_calibrator(plan.sky.calibrators_of(scan)[band]),
             Stage::Calibrated => plan.host_of_rank(plan.sky.ranks_of(scan)[band]),
-            Stage::Plane => return Ok(Box::new(io::sink())),
+            Stage::Plane if let Some(host) = plan.summing_host() => host,
+            Stage::Plane | Stage::Image => return Ok(Box::new(io::sink())),
         };
         Ok(Box::new(self.dial(reader, &[stage as u64, scan.into(), index.into()])?))
     }
@@ -198,9 +204,11 @@ impl Medium for Wires {
         inputs.unwrap().remove(&product).context("it was opened twice")
     }
 
-    fn await_scan(&self, scan: u32) -> Result<()> {
-        let fired = self.fired.lock().unwrap();
-        drop(self.scan_fired.wait_while(fired, |fired| !fired.contains(&scan.into())));
+    /// Each plane is waited for as it is opened.
+    fn await_scan(&self, stage: Stage, scan: u32, _: u32) -> Result<()> {
+        let is_awaited =
+            |fired: &mut HashSet<u64>| stage != Stage::Plane && !fired.contains(&scan.into());
+        drop(self.scan_fired.wait_while(self.fired.lock().unwrap(), is_awaited));
         Ok(())
     }
 }

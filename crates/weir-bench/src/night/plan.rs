@@ -60,9 +60,9 @@ pub struct Args {
     /// The mean size of a band's chunk of a scan
     #[arg(long, default_value = "12MB", default_value_ifs = presets("128KB", "152MB"), value_parser = parse_bytes, value_name = "SIZE")]
     chunk: u64,
-    /// The even parts in which a chunk is written
+    /// The even pieces in which a chunk is written
     #[arg(long, default_value = "12", default_value_ifs = presets("4", "144"))]
-    parts: u32,
+    pieces: u32,
     /// One band in this many is eight times as busy; 0 is none
     #[arg(long, default_value = "32", value_name = "BANDS")]
     busy_one_in: u32,
@@ -72,6 +72,9 @@ pub struct Args {
     /// Calibrate under `weir work`, and not in tasks that run all night
     #[arg(long)]
     workers: bool,
+    /// Image under `weir work --parts`, with a part for each rank, and add the planes
+    #[arg(long, conflicts_with_all = ["unnamed", "steady"])]
+    parts: bool,
     /// Ranks do not say what they will read
     #[arg(long)]
     unnamed: bool,
@@ -84,6 +87,9 @@ pub struct Args {
     /// The speed of each link on one machine, each way; 0 is no cap
     #[arg(long, default_value = "400", default_value_ifs = presets("0", "0"))]
     mbit: u32,
+    /// On one machine, every third host that calibrates sends at this speed instead
+    #[arg(long, value_name = "MBIT", value_parser = value_parser!(u32).range(1..))]
+    slow_mbit: Option<u32>,
     /// Memory for the server of a host that calibrates
     #[arg(long, default_value = "512MiB", default_value_ifs = presets("128MiB", "5.9GB"), value_parser = parse_bytes, value_name = "SIZE")]
     memory: u64,
@@ -113,9 +119,11 @@ pub struct Plan {
     pub names: Option<String>,
     pub tasks: u32,
     pub workers: bool,
+    pub parts: bool,
     pub unnamed: bool,
     pub silent_in: Option<u32>,
     pub mbit: u32,
+    slow_mbit: Option<u32>,
     memory_bytes: u64,
     ingest_memory_bytes: u64,
     pub spill_bytes: u64,
@@ -139,7 +147,7 @@ impl Plan {
             scans,
             scan_us: (args.scan_seconds * 1e6) as i64,
             chunk_bytes: args.chunk,
-            parts: args.parts,
+            pieces: args.pieces,
         };
         sky.check()?;
         let limit_scans = args.limit_scans.unwrap_or(scans);
@@ -158,9 +166,11 @@ impl Plan {
             names,
             tasks,
             workers,
+            parts: args.parts,
             unnamed,
             silent_in,
             mbit,
+            slow_mbit: args.slow_mbit,
             memory_bytes: args.memory,
             ingest_memory_bytes: args.ingest_memory,
             spill_bytes: args.spill,
@@ -202,6 +212,16 @@ impl Plan {
 
     pub fn memory_bytes(&self, host: u32) -> u64 {
         if self.ingests(host) { self.ingest_memory_bytes } else { self.memory_bytes }
+    }
+
+    /// How fast a host of one machine sends, or 0.
+    pub fn sending_mbit(&self, host: u32) -> u32 {
+        self.slow_mbit.filter(|_| !self.ingests(host) && host % 3 == 1).unwrap_or(self.mbit)
+    }
+
+    /// The host that adds the parts' planes.
+    pub fn summing_host(&self) -> Option<u32> {
+        self.parts.then_some(self.hosts - 1)
     }
 
     /// The bands that a host ingests, or else its calibrators.
@@ -247,7 +267,26 @@ impl Plan {
     }
 
     pub fn pipeline(&self) -> String {
-        let Sky { bands, calibrators, .. } = self.sky;
+        let Sky { bands, calibrators, ranks, .. } = self.sky;
+        let sums = format!(
+            r#"readers = ["sum"]
+keep    = "until-read"
+
+[[directories]]
+path    = "planes/*"
+writer  = "image"
+readers = ["sum"]
+commit  = {{ files = {ranks}, matching = "*.fits" }}
+
+[[files]]
+path    = "images/*/*.fits"
+writer  = "sum"
+
+[steps.image]
+retry = "clean"
+"#
+        );
+        let sums = if self.parts { &sums } else { "" };
         let calibration = match self.workers {
             true => "retry = \"clean\"".to_owned(),
             false => format!("tasks = {calibrators}"),
@@ -284,7 +323,7 @@ commit  = {{ files = {bands}, matching = "*.vis" }}
 path    = "planes/*/*.fits"
 writer  = "image"
 commit  = "close"
-"#
+{sums}"#
         )
     }
 }

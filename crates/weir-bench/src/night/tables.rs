@@ -26,6 +26,8 @@ const CALIBRATED: Phase = Phase("it has closed", Step::Calibrate, |record| recor
 const LISTING: Phase = Phase("a rank has its listing", Step::Rank, |record| record.opened_us);
 const READ: Phase = Phase("it has read its files", Step::Rank, |record| record.ended_us);
 const PLANE: Phase = Phase("it has closed its plane", Step::Rank, |record| record.done_us);
+const PLANES: Phase = Phase("the sum has its listing", Step::Sum, |record| record.opened_us);
+const IMAGE: Phase = Phase("it has closed the image", Step::Sum, |record| record.done_us);
 const END: Phase = Phase("its weir run has ended", Step::Launcher, |record| record.done_us);
 
 /// The night on all hosts, over plain TCP or on weir.
@@ -90,7 +92,12 @@ impl<'a> Night<'a> {
             Scan { number: records[0].1.scan, records: records.to_vec(), last_close_us }
         });
         let (bands, ranks) = (plan.sky.bands, plan.sky.ranks);
-        let wanted = [(Step::Ingest, bands), (Step::Calibrate, bands), (Step::Rank, ranks)];
+        let wanted = [
+            (Step::Ingest, bands),
+            (Step::Calibrate, bands),
+            (Step::Rank, ranks),
+            (Step::Sum, plan.parts.into()),
+        ];
         let is_whole =
             |scan: &Scan| wanted.iter().all(|(step, n)| scan.of(*step).count() == *n as usize);
         let mut scans: Vec<_> = scans.filter(is_whole).collect();
@@ -153,12 +160,16 @@ fn headline(nights: &[Night; 2], outcomes: &[Outcome]) -> Table {
     let plan = nights[0].plan;
     let (sky, hosts) = (&plan.sky, plan.hosts);
     let caption = format!(
-        "{hosts} hosts, {} scans of {} s and {:.3} GB, {} {} ranks{}, under weir {}, seed {}",
+        "{hosts} hosts, {} scans of {} s and {:.3} GB, {} {}{}, under weir {}, seed {}",
         sky.scans,
         seconds(sky.scan_us),
         f64::from(sky.bands) * sky.chunk_bytes as f64 / 1e9,
         sky.ranks,
-        if plan.unnamed { "unnamed" } else { "named" },
+        match (plan.parts, plan.unnamed) {
+            (true, _) => "parts",
+            (_, true) => "unnamed ranks",
+            _ => "named ranks",
+        },
         if sky.steady { " with steady bands" } else { "" },
         if plan.workers { "work" } else { "run" },
         sky.seed
@@ -171,6 +182,10 @@ fn headline(nights: &[Night; 2], outcomes: &[Outcome]) -> Table {
                 &format!("last close to last plane, {which} scan, s"),
                 seconds(scan.until_us(&PLANE, 1.0)),
             );
+        }
+        for (which, scan) in night.typical_and_worst().filter(|_| plan.parts) {
+            let image_s = seconds(scan.until_us(&IMAGE, 1.0));
+            put(&format!("last close to summed image, {which} scan, s"), image_s);
         }
         let from_end = |scan| night.lateness_us(scan) + scan.until_us(&PLANE, 1.0);
         let mut from_end: Vec<_> = night.scans.iter().map(from_end).collect();
@@ -234,6 +249,7 @@ fn scans(nights: &[Night; 2]) -> Table {
         put("listing", scan.until_us(&LISTING, 1.0));
         put("90% of planes", scan.until_us(&PLANE, 0.9));
         put("plane", scan.until_us(&PLANE, 1.0));
+        scan.of(Step::Sum).for_each(|_| put("image", scan.until_us(&IMAGE, 1.0)));
         if let Some(same) = nights[1].scans.iter().find(|it| it.number == scan.number) {
             put("plain TCP", same.until_us(&PLANE, 1.0));
             put("its close was late by", nights[1].lateness_us(same));
@@ -246,7 +262,7 @@ fn phases(night: &Night) -> Table {
     let caption = "seconds from the last close until that many hosts had finished";
     let mut table = Table::new(format!("Phases on {}", night.name), caption);
     for (which, scan) in night.typical_and_worst() {
-        for phase in [CLOSE, EOF, CALIBRATED, LISTING, READ, PLANE, END] {
+        for phase in [CLOSE, EOF, CALIBRATED, LISTING, READ, PLANE, END, PLANES, IMAGE] {
             let finishes = scan.finishes(&phase);
             for (part, share) in [("half", 0.5), ("90%", 0.9), ("last", 1.0)] {
                 if let Some((us, _)) = at(&finishes, share) {
@@ -335,14 +351,13 @@ fn last_ones(night: &Night) -> Table {
         ranks.sort_by_key(|(_, record)| -record.done_us);
         for (host, record) in ranks.into_iter().take(MOST_EXPLAINED) {
             let row = format!("scan {number}, rank {} on host {host}", record.index);
-            let bytes: u64 = sky.share(number, record.index).iter().map(|it| sky.bytes(*it)).sum();
             let used = Sample::between(&night.runs[host].samples, record.opened_us, record.done_us);
             for (column, figure) in [
                 ("listing, s", seconds(record.opened_us - scan.last_close_us)),
                 ("reading, s", seconds(record.ended_us - record.opened_us)),
                 ("slowest file, s", seconds(record.longest_us)),
                 ("plane, s", seconds(record.done_us - record.ended_us)),
-                ("share, MB", bytes as f64 / 1e6),
+                ("share, MB", record.bytes as f64 / 1e6),
                 ("received since, MB", used.received / 1e6),
                 ("idle, %", 100.0 * used.idle / used.all_cores().max(1e-9)),
                 ("stolen, %", 100.0 * used.stolen / used.all_cores().max(1e-9)),

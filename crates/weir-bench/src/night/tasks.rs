@@ -44,6 +44,8 @@ impl<'a> Tasks<'a> {
     pub fn run(&mut self, server: &mut Server) -> Result<()> {
         let (plan, own_ranks) = (self.plan, self.plan.ranks_on(self.host));
         self.start_all_night(server)?;
+        self.start_parts(server)?;
+        let own_ranks = if plan.parts { Vec::new() } else { own_ranks };
         let (mut scans, mut looked_us) = ((0..plan.sky.scans).peekable(), i64::MIN);
         while scans.peek().is_some() || !self.all_night.is_empty() || !self.ranks.is_empty() {
             self.lab.pause()?;
@@ -92,6 +94,24 @@ impl<'a> Tasks<'a> {
         Ok(())
     }
 
+    /// A host has a slot for each rank that it would have had.
+    fn start_parts(&mut self, server: &Server) -> Result<()> {
+        let (plan, slots) = (self.plan, self.plan.ranks_on(self.host).len());
+        if plan.parts && slots > 0 {
+            let mut work = server.task("work", "image");
+            work.args(["--each", "cal/*", "--parts", &plan.sky.ranks.to_string()]);
+            work.arg(format!("--slots={slots}"));
+            let duty = ["part", "{1}", "{part}", "{files}"];
+            self.all_night.push(self.start(server, work, "the worker of parts", duty)?);
+        }
+        if plan.summing_host() == Some(self.host) {
+            let mut work = server.task("work", "sum");
+            work.args(["--each", "planes/*"]);
+            self.all_night.push(self.start(server, work, "the worker of sums", ["sum", "{1}"])?);
+        }
+        Ok(())
+    }
+
     fn start_rank(&mut self, server: &Server, scan: u32, rank: u32) -> Result<()> {
         let mut run = server.task("run", "image");
         if !self.plan.unnamed {
@@ -119,12 +139,16 @@ impl<'a> Tasks<'a> {
         self.lab.start(name, launcher.arg(format!("--start-ns={}", self.clock.start_ns)).args(duty))
     }
 
-    /// Reads planes back on the hosts that ingest, none of which wrote one.
+    /// Reads planes or images back on the hosts that ingest, none of which wrote one.
     pub fn check_planes(&self, server: &Server) -> Result<()> {
         let ingesters = (0..self.plan.hosts).filter(|host| self.plan.ingests(*host)).count() as u32;
-        for rank in (0..self.plan.sky.ranks).filter(|rank| rank % ingesters == self.host) {
-            let (run, name) = (server.task("run", "check"), format!("the check of rank {rank}"));
-            let mut check = self.start(server, run, &name, ["planes", &rank.to_string()])?;
+        let ranks = if self.plan.parts { 1 } else { self.plan.sky.ranks };
+        for rank in (0..ranks).filter(|rank| rank % ingesters == self.host) {
+            let (run, name) = (server.task("run", "check"), format!("check {rank}"));
+            let mut check = match self.plan.parts {
+                true => self.start(server, run, &name, ["images"])?,
+                false => self.start(server, run, &name, ["planes", &rank.to_string()])?,
+            };
             self.lab.wait_until(&name, || check.has_succeeded())?;
         }
         Ok(())

@@ -16,14 +16,13 @@ pub trait Medium {
     fn create(&self, product: Product) -> Result<Self::Output>;
     fn close(&self, product: Product, output: Self::Output) -> Result<()>;
     fn open(&self, product: Product) -> Result<Self::Input>;
-    /// Returns once all of a scan is calibrated.
-    fn await_scan(&self, scan: u32) -> Result<()>;
+    /// Returns once a scan's `count` chunks are calibrated, or its planes are made.
+    fn await_scan(&self, stage: Stage, scan: u32, count: u32) -> Result<()>;
 }
 
 /// A folder whose readers wait, as weir's do, or one whose steps run one after another.
 pub struct Folder {
     pub root: PathBuf,
-    pub bands: u32,
 }
 
 impl Folder {
@@ -48,10 +47,10 @@ impl Medium for Folder {
         Ok(File::open(self.path(product))?)
     }
 
-    fn await_scan(&self, scan: u32) -> Result<()> {
-        let folder = self.path(Stage::Calibrated.of(scan, 0)).with_file_name("");
+    fn await_scan(&self, stage: Stage, scan: u32, count: u32) -> Result<()> {
+        let folder = self.path(stage.of(scan, 0)).with_file_name("");
         let listed = fs::read_dir(folder)?.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
-        ensure!(listed == self.bands, "it has {listed} of {} chunks", self.bands);
+        ensure!(listed == count, "it has {listed} of {count} files");
         Ok(())
     }
 }

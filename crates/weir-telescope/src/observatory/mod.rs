@@ -4,11 +4,14 @@
 //! ingest ─▶ raw/SCAN/BAND.vis ─▶ calibrate ─▶ cal/SCAN/BAND.vis ─▶ ranks ─▶ planes/SCAN/RANK.fits
 //! ```
 //!
+//! Parts may take the place of the ranks, and a last step then adds their planes into images/SCAN/0000.fits.
+//!
 //! The [`Sky`] says who handles which bytes, and when. An [`Observer`] does that work through a
 //! [`Medium`], so a mount and plain TCP get the same programs.
 
 mod medium;
 mod observer;
+mod plane;
 mod sky;
 
 use std::fs::{self, OpenOptions};
@@ -45,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
     sky.check()?;
     let log = OpenOptions::new().create(true).append(true).open(&args.log);
     let mut log = log.with_context(|| format!("cannot write {:?}", args.log))?;
-    let folder = Folder { root: args.root, bands: sky.bands };
+    let folder = Folder { root: args.root };
     // One call for each line, since a host's tasks share the log.
     Observer::new(&sky, &folder, args.start_ns).run(args.duty, &mut |record| {
         Ok(log.write_all((serde_json::to_string(&record)? + "\n").as_bytes())?)

@@ -2,17 +2,19 @@
 
 use std::io::Write;
 use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::plane::Plane;
 use super::{Medium, Product, Sky, Stage};
 use crate::clock::{now_ns, sleep_until};
 use crate::files::{CallBuffer, read_full};
 use crate::pattern::{Contents, Noise};
 
 /// What one task does. Everything counts from 0.
-#[derive(Clone, Copy, Debug, clap::Subcommand)]
+#[derive(Clone, Debug, clap::Subcommand)]
 pub enum Duty {
     /// Record one band of every scan
     Ingest { band: u32 },
@@ -24,13 +26,21 @@ pub enum Duty {
     Rank { scan: u32, rank: u32 },
     /// Check one rank's plane of every scan
     Planes { rank: u32 },
+    /// Check the calibrated chunks that one part of a scan is given, and write a plane
+    Part { scan: u32, part: u32, chunks: Vec<PathBuf> },
+    /// Wait for a scan's planes, add them, and check the image
+    Sum { scan: u32 },
+    /// Check every scan's image
+    Images,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     Ingest,
     Calibrate,
+    /// Or a part, which begins with its listing.
     Rank,
+    Sum,
     /// Whatever started a rank, which notes only `done_us`.
     Launcher,
 }
@@ -52,13 +62,15 @@ pub struct Record {
     pub done_us: i64,
     /// Ingest's longest `write`, or a rank's time for its slowest file.
     pub longest_us: i64,
+    /// What a rank has read.
+    pub bytes: u64,
 }
 
 impl Record {
     /// A record in which everything happens at once.
     pub fn at(step: Step, scan: u32, index: u32, us: i64) -> Self {
         let (began_us, opened_us, ended_us, done_us) = (us, us, us, us);
-        Self { step, scan, index, began_us, opened_us, ended_us, done_us, longest_us: 0 }
+        Self { step, scan, index, began_us, opened_us, ended_us, done_us, longest_us: 0, bytes: 0 }
     }
 }
 
@@ -81,7 +93,8 @@ impl<'a, M: Medium> Observer<'a, M> {
             let record = match product.stage {
                 Stage::Raw => self.ingest(product, buffer),
                 Stage::Calibrated => self.calibrate(product, buffer),
-                Stage::Plane => self.image(product, buffer),
+                Stage::Plane => self.image(product, &duty, buffer),
+                Stage::Image => self.sum(product),
             };
             log(record.with_context(|| format!("cannot make {product}"))?)
         };
@@ -92,23 +105,29 @@ impl<'a, M: Medium> Observer<'a, M> {
                 band.map_or(Ok(()), |band| make(Stage::Calibrated.of(scan, band as u32)))
             }),
             Duty::Chunk { scan, band } => make(Stage::Calibrated.of(scan, band)),
-            Duty::Rank { scan, rank } => make(Stage::Plane.of(scan, rank)),
-            Duty::Planes { rank } => {
-                scans.try_for_each(|scan| self.check(Stage::Plane.of(scan, rank), buffer))
+            Duty::Rank { scan, rank } | Duty::Part { scan, part: rank, .. } => {
+                make(Stage::Plane.of(scan, rank))
             }
+            Duty::Sum { scan } => make(Stage::Image.of(scan, 0)),
+            Duty::Planes { rank } => scans.try_for_each(|scan| {
+                self.add_up(&[Stage::Plane.of(scan, rank)], &self.sky.share(scan, rank)).map(drop)
+            }),
+            Duty::Images => scans.try_for_each(|scan| {
+                self.add_up(&[Stage::Image.of(scan, 0)], &self.chunks(scan)).map(drop)
+            }),
         }
     }
 
     fn ingest(&self, raw: Product, buffer: &mut [u8]) -> Result<Record> {
-        let (start_us, parts) = (self.sky.start_us(raw.scan), self.sky.parts);
+        let (start_us, pieces) = (self.sky.start_us(raw.scan), self.sky.pieces);
         self.wait_until(start_us);
         let mut record = Record::at(Step::Ingest, raw.scan, raw.index, self.now_us());
         let mut output = self.create(raw)?;
         record.opened_us = self.now_us();
         let (mut contents, bytes) = (self.contents(raw), self.sky.bytes(raw));
-        for part in 1..=parts {
-            self.wait_until(start_us + self.sky.scan_us * i64::from(part) / i64::from(parts));
-            let due_bytes = bytes * u64::from(part) / u64::from(parts);
+        for nth in 1..=pieces {
+            self.wait_until(start_us + self.sky.scan_us * i64::from(nth) / i64::from(pieces));
+            let due_bytes = bytes * u64::from(nth) / u64::from(pieces);
             while contents.offset() < due_bytes {
                 let count = (due_bytes - contents.offset()).min(buffer.len() as u64) as usize;
                 let piece = contents.make(&mut buffer[..count]).unwrap_or_default();
@@ -141,22 +160,63 @@ impl<'a, M: Medium> Observer<'a, M> {
         Ok(Record { done_us: self.now_us(), ..record })
     }
 
-    fn image(&self, plane: Product, buffer: &mut [u8]) -> Result<Record> {
-        let share = self.sky.share(plane.scan, plane.index);
+    fn image(&self, plane: Product, duty: &Duty, buffer: &mut [u8]) -> Result<Record> {
         let mut record = Record::at(Step::Rank, plane.scan, plane.index, self.now_us());
-        self.medium.await_scan(plane.scan).context("cannot list its scan")?;
-        record.opened_us = self.now_us();
-        for input in share {
+        let share = if let Duty::Part { chunks, .. } = duty {
+            let band = |path: &PathBuf| path.file_stem()?.to_str()?.parse().ok();
+            let chunk = |path| Some(Stage::Calibrated.of(plane.scan, band(path)?));
+            chunks.iter().map(chunk).collect::<Option<_>>().context("a name is no band's")?
+        } else {
+            let share = self.sky.share(plane.scan, plane.index);
+            let listed = self.medium.await_scan(Stage::Calibrated, plane.scan, self.sky.bands);
+            listed.context("cannot list its scan")?;
+            record.opened_us = self.now_us();
+            share
+        };
+        for &input in &share {
             let began_us = self.now_us();
             self.check(input, buffer)?;
             record.ended_us = self.now_us();
             record.longest_us = record.longest_us.max(record.ended_us - began_us);
+            record.bytes += self.sky.bytes(input);
         }
-        let (mut output, mut contents) = (self.create(plane)?, self.contents(plane));
-        while let Some(piece) = contents.make(buffer) {
-            output.write_all(piece)?;
+        self.write(plane, &Plane::of(self.sky, &share), record)
+    }
+
+    fn sum(&self, image: Product) -> Result<Record> {
+        let (scan, ranks) = (image.scan, self.sky.ranks);
+        let mut record = Record::at(Step::Sum, scan, 0, self.now_us());
+        self.medium.await_scan(Stage::Plane, scan, ranks).context("cannot list its planes")?;
+        record.opened_us = self.now_us();
+        let planes = Vec::from_iter((0..ranks).map(|rank| Stage::Plane.of(scan, rank)));
+        let sum = self.add_up(&planes, &self.chunks(scan))?;
+        self.write(image, &sum, Record { ended_us: self.now_us(), ..record })
+    }
+
+    fn chunks(&self, scan: u32) -> Vec<Product> {
+        (0..self.sky.bands).map(|band| Stage::Calibrated.of(scan, band)).collect()
+    }
+
+    /// Gives the sum of `planes`, which must have been made from exactly these `chunks`.
+    fn add_up(&self, planes: &[Product], chunks: &[Product]) -> Result<Plane> {
+        let mut sum = Plane::of(self.sky, &[]);
+        for &plane in planes {
+            let input = self.medium.open(plane).with_context(|| format!("cannot open {plane}"))?;
+            sum.add(input).with_context(|| format!("{plane} is wrong, or cannot be read"))?;
         }
-        self.medium.close(plane, ManuallyDrop::into_inner(output))?;
+        let is_right = sum == Plane::of(self.sky, chunks);
+        ensure!(
+            is_right,
+            "{} is wrong, or the others with it: a band is not in there once",
+            planes[0]
+        );
+        Ok(sum)
+    }
+
+    fn write(&self, product: Product, plane: &Plane, record: Record) -> Result<Record> {
+        let mut output = self.create(product)?;
+        output.write_all(&plane.bytes())?;
+        self.medium.close(product, ManuallyDrop::into_inner(output))?;
         Ok(Record { done_us: self.now_us(), ..record })
     }
 

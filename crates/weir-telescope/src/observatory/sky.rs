@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pattern::{mix, shuffled};
 
-const PLANE_BYTES: u64 = 256 << 10;
+pub(super) const PLANE_BYTES: u64 = 256 << 10;
 /// How many times the usual size a busy band's chunks are.
 const BUSY_FACTOR: u64 = 8;
 
@@ -26,8 +26,8 @@ pub struct Sky {
     pub scan_us: i64,
     /// The mean over all bands, busy or not.
     pub chunk_bytes: u64,
-    /// A chunk is written in this many even parts. The last is due at the scan's end.
-    pub parts: u32,
+    /// A chunk is written in this many even pieces. The last is due at the scan's end.
+    pub pieces: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Stage {
     Raw,
     Calibrated,
     Plane,
+    /// The sum of a scan's planes.
+    Image,
 }
 
 /// One file of the night. It is displayed as its path below the root.
@@ -58,6 +60,7 @@ impl fmt::Display for Product {
             Stage::Raw => ("raw", "vis"),
             Stage::Calibrated => ("cal", "vis"),
             Stage::Plane => ("planes", "fits"),
+            Stage::Image => ("images", "fits"),
         };
         write!(out, "{folder}/{:04}/{:04}.{extension}", self.scan, self.index)
     }
@@ -71,7 +74,7 @@ impl Sky {
         ensure!(self.busy_bands <= bands, "more bands are busy than there are");
         ensure!((1..=100_000).contains(&self.scans), "a night has 1 to 100,000 scans");
         ensure!((1_000..=86_400_000_000).contains(&self.scan_us), "a scan lasts 1 ms to a day");
-        ensure!((1..=10_000).contains(&self.parts), "a chunk has 1 to 10,000 parts");
+        ensure!((1..=10_000).contains(&self.pieces), "a chunk has 1 to 10,000 pieces");
         ensure!((1_000..=100_000_000_000).contains(&self.chunk_bytes), "a chunk is 1KB to 100GB");
         Ok(())
     }
@@ -83,7 +86,7 @@ impl Sky {
 
     /// Chunks have from half to one and a half times their band's mean size.
     pub fn bytes(&self, product: Product) -> u64 {
-        if product.stage == Stage::Plane {
+        if matches!(product.stage, Stage::Plane | Stage::Image) {
             return PLANE_BYTES;
         }
         let (bands, busy) = (u64::from(self.bands), u64::from(self.busy_bands));
@@ -102,7 +105,8 @@ impl Sky {
 
     /// The size of each read, and of the largest write.
     pub fn call_bytes(&self) -> usize {
-        (self.chunk_bytes / u64::from(self.parts)).next_power_of_two().clamp(4096, 1 << 20) as usize
+        (self.chunk_bytes / u64::from(self.pieces)).next_power_of_two().clamp(4096, 1 << 20)
+            as usize
     }
 
     /// Each band's calibrator in this scan.
@@ -140,7 +144,7 @@ mod tests {
         scans: 2,
         scan_us: 1_000_000,
         chunk_bytes: 152_000_000,
-        parts: 144,
+        pieces: 144,
     };
 
     #[test]
