@@ -20,6 +20,10 @@ const SILENT_FOR: Duration = Duration::from_secs(1);
 /// A silent node is pinged for this long after it was last sent anything.
 const PINGED_FOR: Duration = Duration::from_secs(3);
 
+/// A connection may take this long to be made when hundreds call one node at once. Its link is bypassed
+/// meanwhile, but is not cut.
+const REPORTED_AFTER: Duration = Duration::from_secs(7);
+
 /// A link that has been sent nothing for this long is forgotten.
 const UNUSED_FOR: Duration = Duration::from_secs(60);
 
@@ -40,6 +44,7 @@ struct Peer {
     has_answered_round: bool,
     /// The node that its messages go through, and since when they have not gone directly.
     via: Option<(NodeId, Duration)>,
+    is_reported: bool,
 }
 
 impl Bypasses {
@@ -99,7 +104,8 @@ impl Bypasses {
         if let Some(peer) = self.peers.get_mut(&from) {
             if matches!(body, Body::Bypass(Bypass::Pong)) {
                 peer.reached_at = Some(out.now);
-                if peer.via.take().is_some() {
+                peer.via = None;
+                if std::mem::take(&mut peer.is_reported) {
                     tracing::info!("the link to node {} works again", from.0);
                 }
             }
@@ -141,7 +147,7 @@ impl Bypasses {
                     out.send(via, ping(sender));
                     return None;
                 }
-                tracing::warn!("node {} can be reached only through node {}", sender.0, via.0);
+                tracing::debug!("node {} is reached through node {} for now", sender.0, via.0);
             }
             let (way, _) = peer.via.get_or_insert((via, out.now));
             if is_proved {
@@ -164,6 +170,11 @@ impl Bypasses {
         });
         let mut sought = Vec::new();
         for (&node, peer) in &mut self.peers {
+            if let Some((via, _)) = peer.via.filter(|it| out.since(it.1) >= REPORTED_AFTER)
+                && !std::mem::replace(&mut peer.is_reported, true)
+            {
+                tracing::warn!("node {} can be reached only through node {}", node.0, via.0);
+            }
             let is_wanted = out.since(peer.sent_at) < PINGED_FOR;
             let silence = peer.silent_since.filter(|_| is_wanted).map(|since| out.since(since));
             if (peer.via.is_some() || silence >= Some(PING_EVERY))
