@@ -181,8 +181,9 @@ pub enum QueueQuery {
     /// Answered at once. Refused with [`Refusal::NotFound`](crate::Refusal::NotFound) if this task of the step is
     /// known to have been no attempt.
     WasAttempt(Arc<str>, Attempt),
-    /// Answered at once with [`Outcome::Workers`](crate::Outcome::Workers).
-    Workers(Arc<str>),
+    /// Answered at once with [`Outcome::Crew`](crate::Outcome::Crew). Refused with
+    /// [`Refusal::NotFound`](crate::Refusal::NotFound) unless the step works on parts.
+    Crew(Arc<str>),
     /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) until the ranks of `head` have come so far, and
     /// with the cause once they cannot.
     Ranks { head: TaskId, asker: TaskId, awaited: crate::Milestone },

@@ -842,8 +842,7 @@ pub enum Outcome {
     /// Each with the path that it had, and the attempt that removed it.
     Spared(Vec<(GenId, Name, crate::Attempt)>),
     Splitting(crate::Splitting),
-    /// Each with its node and its slots.
-    Workers(Vec<(crate::NodeId, u32)>),
+    Crew(crate::Crew),
     Scans(Box<crate::ScanPage>),
     Harvest(Box<crate::Harvest>),
     Pages(Vec<crate::StorePage>),

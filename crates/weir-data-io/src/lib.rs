@@ -49,5 +49,5 @@ pub use data::{Data, Stats, Troubles};
 pub use marks::Marks;
 pub use reading::{Parked, Reading};
 pub use salvage::Survivor;
-pub use weir_data_logic::{Gather, ReadError, RepairError, WriteError};
+pub use weir_data_logic::{Favoured, Gather, ReadError, RepairError, WriteError};
 pub use writer::{RestingWriter, Writer};

@@ -118,6 +118,11 @@ impl Writer {
         self.0.file.lock().decider.set_series(series);
     }
 
+    /// Its second copy is to go to one of these nodes, unless a reader draws it or others are fitter.
+    pub fn favour(&self, nodes: weir_data_logic::Favoured) {
+        self.0.file.lock().decider.favour(nodes);
+    }
+
     /// The catalog has logged its create, so its second copy can begin.
     pub fn logged(&self) {
         self.0.file.update(|file, _| file.logged());

@@ -11,7 +11,7 @@ use weir_core::NodeId;
 
 use crate::fetch::Supply;
 use crate::flow::{Flow, one_frame};
-use crate::host::{Blob, Context, Host, Timer};
+use crate::host::{Blob, Context, Host, Link, Timer};
 use crate::message::{Message, Purpose, Route, ToFetcher};
 use crate::sources::Sources;
 
@@ -31,6 +31,8 @@ pub struct Serve<H: Host> {
     early: Option<bool>,
     /// Set until the fetcher has been told that it is open, to whether a push brings it everything.
     unanswered: Option<bool>,
+    /// The second that the fetcher was last sent to.
+    fed_by: Option<NodeId>,
 }
 
 /// The nodes that have asked this holder lately, in order.
@@ -65,6 +67,7 @@ pub fn can_serve<H: Host>(sources: &Sources<H>, route: Route) -> bool {
             (Route::Ticket(_), own) => own.is_some(),
             (Route::OnTo(_), Some(Some(Route::Ticket(_) | Route::OnTo(_)))) => false,
             (Route::OnTo(_), _) => sources.error().is_none(),
+            (Route::Fed(_), _) => sources.holding.link().is_some(),
             (Route::Any | Route::Direct, _) => false,
         }
 }
@@ -83,17 +86,37 @@ impl<H: Host> Serve<H> {
             notifies_at: None,
             awaits_push: false,
             early: is_early.then_some(true),
-            unanswered: Some(pushed),
+            unanswered: Some(pushed).filter(|_| !matches!(route, Route::Fed(_))),
+            fed_by: None,
         }
     }
 
     /// The number that its bytes carry while they are not final.
     fn early(&self) -> Option<u64> {
-        self.early.map(|_| self.flow.token)
+        if let Route::Fed(early) = self.route {
+            Some(early)
+        } else {
+            self.early.map(|_| self.flow.token)
+        }
     }
 
     pub fn say(&self, cx: &mut Context<H>, message: ToFetcher) {
         cx.send(&self.flow.link, Message::ToFetcher(message));
+    }
+
+    pub fn may_be_fed_by(&self, second: NodeId) -> bool {
+        self.early == Some(true) && self.flow.link.peer() != second
+    }
+
+    /// Sends the fetcher to `second`, once, if it has not been sent all the bytes before `reached`.
+    pub fn hand_to(&mut self, cx: &mut Context<H>, second: NodeId, reached: u64) {
+        if let Some(from) = self.flow.owed.first().map(|it| it.start).filter(|&it| it < reached)
+            && !(self.flow.is_loading() || self.flow.has_loaded())
+            && self.fed_by.replace(second) != Some(second)
+        {
+            self.flow.owed = Default::default();
+            self.say(cx, ToFetcher::Feed { early: self.flow.token, second, from });
+        }
     }
 
     /// Bytes that it may have sent early have been changed.
@@ -155,10 +178,14 @@ impl<H: Host> Serve<H> {
         sources: &'a Sources<H>,
         range: Range<u64>,
     ) -> Option<(&'a Arc<H::Blob>, Range<u64>)> {
-        match (self.early, sources.holding.changing()) {
-            (Some(_), Some(blob)) => Some((blob, range.start..range.end.min(blob.prefix())))
+        let unfinished = match self.route {
+            Route::Fed(_) => sources.holding.0.as_ref().map(|copy| &copy.blob),
+            _ => self.early.and(sources.holding.changing()),
+        };
+        match unfinished {
+            Some(blob) => Some((blob, range.start..range.end.min(blob.prefix())))
                 .filter(|it| !it.1.is_empty()),
-            _ => sources.find(range, 1),
+            None => sources.find(range, 1),
         }
     }
 }

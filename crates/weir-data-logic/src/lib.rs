@@ -61,4 +61,5 @@ pub use further_copies::RestingCopies;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
 pub use read_ahead::ReadAhead;
+pub use second::Favoured;
 pub use waiting_reads::Request;

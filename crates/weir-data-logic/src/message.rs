@@ -83,6 +83,8 @@ pub enum Route {
     Ticket(u32),
     /// To any member, which is to relay from this holder, since the sender cannot reach it.
     OnTo(Incarnation),
+    /// To a second, after a [`ToFetcher::Feed`] with this number. It is answered only if it is refused.
+    Fed(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -107,6 +109,13 @@ pub enum ToFetcher {
     Final {
         early: u64,
         intact: bool,
+    },
+    /// The home has forgotten the wants from this offset on. `second` is to be asked for them, and for later ones.
+    /// Its bytes come with the same number, and the home's `Final` speaks for them too.
+    Feed {
+        early: u64,
+        second: NodeId,
+        from: u64,
     },
 }
 
@@ -185,7 +194,7 @@ impl Message {
                 | ToServer::Notify(end)
                 | ToServer::Open(Open { first: Range { end, .. }, .. }),
             )
-            | Self::ToFetcher(ToFetcher::Reached(end))
+            | Self::ToFetcher(ToFetcher::Reached(end) | ToFetcher::Feed { from: end, .. })
             | Self::ToPusher(_, ToPusher::Missed { range: Range { end, .. }, .. })
             | Self::ToPusher(_, ToPusher::Accepted { prefix_bytes: end, .. })
             | Self::ToReceiver(_, ToReceiver::Cut(end))

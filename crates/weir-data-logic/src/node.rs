@@ -42,6 +42,7 @@ pub struct Node {
     pub unsent: Unsent,
     pub(crate) peers: Mutex<Peers>,
     pub(crate) lateness: Mutex<Lateness>,
+    pub(crate) slices: Mutex<crate::fetch::Habit>,
     pub(crate) closed: Closed,
     /// Files that have lately found no room for a second copy.
     pub(crate) unplaced: Mutex<BTreeSet<GenId>>,
@@ -71,6 +72,7 @@ impl Node {
             unsent: Unsent::new(settings.memory_bytes),
             peers: Mutex::default(),
             lateness: Mutex::default(),
+            slices: Mutex::default(),
             closed: Closed::default(),
             unplaced: Mutex::default(),
             reads: Turns::default(),

@@ -6,6 +6,7 @@
 mod clock;
 mod core_effects;
 pub mod coverage;
+mod crews;
 mod data_dir;
 mod disk;
 mod files;

@@ -46,6 +46,7 @@ pub struct Parts {
     pub(crate) data: Data,
     pub(crate) store: Store,
     pub(crate) saves: Saves,
+    pub(crate) crews: crate::crews::Crews,
     pub(crate) gathering: crate::gather::Gathering,
     pub(crate) overflow: crate::overflow::Overflowing,
     pub(crate) scans: parking_lot::Mutex<crate::reserve::Findings>,
@@ -137,6 +138,7 @@ impl Node {
             standby_links: standby.links.clone(),
             shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
             spec, data_dir, overflow: Default::default(), scans: Default::default(),
+            crews: Default::default(),
             gathering: crate::gather::Gathering::new(memory_bytes),
         }));
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use weir_core::{DirId, GenId, Generation, NodeId, Over, Query, Request, Shape, ShardOp};
-use weir_data_logic::{File, Gather, Host, Supply};
+use weir_data_logic::{File, Gather, Host, Link, Supply};
 use weir_sim::ms;
 use weir_sim::night::{self, Night};
 use weir_sim::plane::{Hardware, STREAMED};
@@ -502,6 +502,124 @@ fn a_read_waits_out_an_outage_of_the_whole_network() {
         stage.sim.sleep(ms(100_000)).await;
         stage.sim.world().heal_cuts();
         stage.join().await;
+    });
+}
+
+/// Node 0 can send 100 MiB a second, and writes `mib` at four fifths of that. Node 2 gathers them, and keeps no
+/// copy. `midway` is given the file and its second. Returns how long after the last write node 2 had read all.
+async fn gather_from_a_slow_home(
+    stage: &Stage,
+    mib: u64,
+    midway: impl AsyncFn(GenId, NodeId),
+) -> Duration {
+    stage.sim.world().machine_mut(NodeId(0)).hardware.bytes_per_s = 100 * MIB;
+    let (writer, reader) = (stage.on(0), stage.on(2));
+    let file = stage.create(&writer, Shape::default()).await;
+    stage.sim.world().machine_mut(NodeId(2)).is_full = true;
+    writer.write_at(file.id, 0..MIB).await.unwrap();
+    writer.sync(file.id).await.unwrap();
+    stage.sim.world().machine_mut(NodeId(2)).is_full = false;
+    let gathering = reader.open(&file, Some(Gather::first(u64::MAX)));
+    for at in 1..mib {
+        stage.sim.sleep(ms(1000) / 80).await;
+        writer.write_at(file.id, at * MIB..(at + 1) * MIB).await.unwrap();
+        let second = writer.look_at(file.id, |it| it.seconds()[0]).flatten();
+        if let Some(second) = second.filter(|_| at == mib / 2) {
+            midway(file.id, second.node()).await;
+        }
+    }
+    let written_at = stage.sim.now();
+    writer.commit(file.id).await.unwrap();
+    let mut reading = reader.open(&locate(&writer, file.id).await.generation, None);
+    match stage.is_checked() {
+        true => reading.read_on(0, MIB, false).await.unwrap(),
+        // Only a checked run knows which reads of a file that is not streamed are right.
+        false => {
+            while reader.look_at(file.id, |it| it.local_bytes()) != Some(mib * MIB) {
+                stage.sim.sleep(ms(1)).await;
+            }
+        }
+    }
+    [reading, gathering].into_iter().for_each(|handle| handle.close());
+    stage.sim.world().machine_mut(NodeId(0)).hardware.bytes_per_s = ROOMY.bytes_per_s;
+    stage.sim.now() - written_at
+}
+
+#[test]
+fn a_home_that_cannot_send_twice_has_its_second_fill_the_cache() {
+    run_stage(false, [ROOMY; 5], async |stage| {
+        let took = gather_from_a_slow_home(stage, 400, async |_, _| {}).await;
+        assert!(took < ms(100) && stage.received_mib(2) <= 402, "{took:?}");
+    });
+}
+
+#[test]
+fn a_cache_that_a_second_fills_is_right_whatever_befalls_the_file_or_the_second() {
+    on_stage([ROOMY; 5], async |stage| {
+        for trouble in 0..5 {
+            let midway = async |id, second| match trouble {
+                0 => stage.on(0).write_at(id, 3 * MIB..70 * MIB).await.unwrap(),
+                1 => stage.on(0).truncate(id, 5 * MIB).unwrap(),
+                2 => stage.sim.world().break_links(NodeId(2), second),
+                3 => stage.sim.world().break_links(NodeId(0), second),
+                _ => stage.sim.world().stop(second, Stop::Crash),
+            };
+            gather_from_a_slow_home(stage, 160, midway).await;
+        }
+        let nodes = stage.sim.with(|world| Vec::from_iter(world.nodes()));
+        let stopped = nodes.into_iter().find(|&it| stage.sim.with(|world| world.pid(it)).is_none());
+        stage.night.start(stopped.unwrap());
+    });
+}
+
+/// Each node from 2 on reads the `range` that its number gives of each file in turn. Returns how many MiB came to those
+/// nodes, and the most that either of the others sent.
+async fn read_on_many(
+    stage: &Stage,
+    files: &[Generation],
+    range: fn(u64) -> std::ops::Range<u64>,
+) -> (u64, u64) {
+    let sent_mib = |node| {
+        let plane = stage.sim.with(|world| world.plane(world.pid(NodeId(node))?)).unwrap();
+        plane.links.all().iter().map(|link| link.moved().sent_bytes).sum::<u64>() / MIB
+    };
+    let received_mib = || (2..18).map(|node| stage.received_bytes(node)).sum::<u64>() / MIB;
+    let before = (received_mib(), [0, 1].map(sent_mib));
+    for node in 2..18 {
+        let files = files.to_vec();
+        stage.start(node, async move |_, server| {
+            for file in &files {
+                let mut reading = server.open(file, None);
+                for at in range(u64::from(node) - 2).step_by(128 << 10) {
+                    reading.read(at..at + (128 << 10), false).await.unwrap();
+                }
+                reading.close();
+            }
+        });
+    }
+    stage.join().await;
+    let sent = [0, 1].map(|node| sent_mib(node) - before.1[usize::from(node)]);
+    (received_mib() - before.0, sent[0].max(sent[1]))
+}
+
+#[test]
+fn slices_cross_the_network_once_and_a_file_that_all_then_read_still_goes_through_relays() {
+    checked_and_not([ROOMY; 18], async |stage| {
+        let set_full = |is_full| {
+            (2..18).for_each(|node| stage.sim.world().machine_mut(NodeId(node)).is_full = is_full);
+        };
+        set_full(true);
+        let mut files = Vec::new();
+        for mib in [8, 8, 8, 8, 8, 8, 32] {
+            files.push(stage.put(0, mib * MIB).await);
+        }
+        set_full(false);
+        let slice = |rank| rank * MIB / 2..(rank + 1) * MIB / 2;
+        read_on_many(stage, &files[..2], slice).await;
+        let (received_mib, _) = read_on_many(stage, &files[2..6], slice).await;
+        assert!(stage.is_checked() || received_mib <= 34, "{received_mib} MiB for 32");
+        let (_, sent_mib) = read_on_many(stage, &files[6..], |_| 0..32 * MIB).await;
+        assert!(stage.is_checked() || sent_mib <= 6 * 32, "a holder sent {sent_mib} MiB");
     });
 }
 

@@ -3,7 +3,7 @@
 //! Only the outcome is logged, so a release may change all of this. journal/parts.md has the reasons.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 
 use super::{Seat, Weight};
 use crate::NodeId;
@@ -12,7 +12,7 @@ use crate::NodeId;
 const OPEN_BYTES: u64 = 64 << 10;
 /// A byte on another node counts so many times, once a part has more of those than come in a moment.
 const TIMES_IF_FAR: u64 = 6;
-const NEAR_ENOUGH_BYTES: u64 = 16 << 20;
+const NEAR_ENOUGH_BYTES: u64 = 2 << 20;
 /// A member stays with its bytes while that makes its part end at most this much later than the last.
 const SLACK_PERCENT: u64 = 20;
 
@@ -67,32 +67,8 @@ pub fn choose(members: &[Weight], seats: &[Seat]) -> Vec<u16> {
     chosen
 }
 
-/// Where `count` parts should run, of which no attempt has started. Each worker has its node and its slots.
-pub fn seat_by_bytes(members: &[Weight], workers: &[(NodeId, u32)], count: usize) -> Vec<NodeId> {
-    let (mut held, mut slots) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-    for member in members {
-        for &node in &member.holders {
-            let bytes = held.entry(node).or_default();
-            *bytes = bytes.saturating_add(member.cost());
-        }
-    }
-    workers.iter().for_each(|&(node, more)| *slots.entry(node).or_default() += u64::from(more));
-    // All slots are taken before any has a second part. Among those, the most bytes for each part win.
-    let rank = |node: NodeId, taken: u64| {
-        let bytes = held.get(&node).copied().unwrap_or(0) / (taken + 1);
-        (Reverse(taken / slots[&node].max(1)), bytes, Reverse(taken), node)
-    };
-    let mut offers = BinaryHeap::from_iter(slots.keys().map(|&node| rank(node, 0)));
-    let next = || {
-        let (.., Reverse(taken), node) = offers.pop()?;
-        offers.push(rank(node, taken + 1));
-        Some(node)
-    };
-    std::iter::from_fn(next).take(count).collect()
-}
-
 impl Weight {
-    fn cost(&self) -> u64 {
+    pub(super) fn cost(&self) -> u64 {
         self.bytes.saturating_add(OPEN_BYTES)
     }
 }
@@ -227,16 +203,5 @@ mod tests {
             let chosen = BTreeSet::from_iter(choose(&Vec::from_iter(members), &seats));
             assert_eq!(chosen, BTreeSet::from_iter(0..count as u16), "seed {seed}");
         }
-    }
-
-    #[test]
-    fn parts_that_have_not_started_go_to_the_workers_with_the_most_bytes() {
-        let members = [member(90 * MB, &[1, 7]), member(40 * MB, &[2, 7]), member(MB, &[3, 7])];
-        let seat = |slots, count| {
-            let workers = Vec::from_iter((0..4).map(|node| (NodeId(node), slots)));
-            Vec::from_iter(seat_by_bytes(&members, &workers, count).into_iter().map(|it| it.0))
-        };
-        assert_eq!(seat(1, 5), [1, 2, 3, 0, 1]);
-        assert_eq!(seat(2, 3), [1, 1, 2]);
     }
 }

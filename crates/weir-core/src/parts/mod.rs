@@ -5,6 +5,7 @@
 //! members go to which part, and the shard logs that *split*. The step's queue knows nothing of members.
 
 mod choose;
+mod crew;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,7 +14,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::{Pattern, PatternError};
 
-pub use self::choose::{choose, seat_by_bytes};
+pub use self::choose::choose;
+pub use self::crew::Crew;
 use crate::{DirId, Name, NodeId, Version, digest};
 
 /// The most parts that a directory can have.
@@ -30,11 +32,14 @@ pub struct Each {
 
 impl Each {
     pub fn new(text: &str) -> Result<Self, PatternError> {
-        let split = text.split_once(SEPARATOR).and_then(|(pattern, parts)| {
-            Some((pattern, Some(parts.strip_suffix("-parts")?.parse().ok()?)))
-        });
-        let (pattern, parts) = split.unwrap_or((text, None));
+        let (pattern, parts) = Self::parts_of(text).map_or((text, None), |it| (it.0, Some(it.1)));
         Ok(Self { pattern: Pattern::new(pattern)?, parts })
+    }
+
+    /// The pattern and the count in such a text, if it has parts.
+    pub(crate) fn parts_of(text: &str) -> Option<(&str, u16)> {
+        let (pattern, parts) = text.split_once(SEPARATOR)?;
+        Some((pattern, parts.strip_suffix("-parts")?.parse().ok()?))
     }
 
     /// Whether a task with this id is an attempt of one of the matches.

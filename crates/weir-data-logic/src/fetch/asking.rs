@@ -29,7 +29,9 @@ impl<H: Host> Fetch<H> {
     }
 
     fn ask(&mut self, cx: &mut Context<H>, peer: NodeId, range: Range<u64>) {
-        if let Some(upstream) = self.upstream.as_mut().filter(|it| it.links.peer() == peer) {
+        if let Some(feed) = &self.feed {
+            feed.ask(cx, range);
+        } else if let Some(upstream) = self.upstream.as_mut().filter(|it| it.links.peer() == peer) {
             let is_read = upstream.may_stripe && self.counted.is_some();
             let most_links = if is_read { MOST_LINKS / cx.node.fetch_count() } else { 1 };
             upstream.links.want(cx, range, most_links);
@@ -40,6 +42,7 @@ impl<H: Host> Fetch<H> {
 
     /// Keeps the shares in step with the holders that can be asked. A small file has none until it `is_late`.
     pub(super) fn share_out(&mut self, cx: &mut Context<H>, needs: &Needs, is_late: bool) {
+        self.tend_feed(cx, needs);
         let is_direct = |it: &&mut super::Upstream<H>| it.is_open && it.holder.is_some();
         let upstream = self.upstream.as_mut().filter(is_direct);
         let (Some(upstream), Some(bytes), None) = (upstream, needs.bytes, self.cache.early) else {

@@ -2,9 +2,11 @@
 
 mod asking;
 mod cache;
+mod feed;
 mod pins;
 mod search;
 mod shares;
+mod slices;
 mod stripes;
 mod sweep;
 
@@ -16,9 +18,12 @@ use smallvec::SmallVec;
 use weir_core::{Generation, Incarnation, NodeId};
 
 use self::cache::Cache;
+use self::feed::Feed;
 use self::pins::Pins;
 use self::search::{Fault, Next, Search};
 use self::shares::Shares;
+pub(crate) use self::slices::Habit;
+use self::slices::Slicing;
 use self::stripes::Stripes;
 use self::sweep::{Sweep, WINDOW_BYTES};
 use crate::error::ReadError;
@@ -40,6 +45,8 @@ pub struct Fetch<H: Host> {
     upstream: Option<Upstream<H>>,
     /// Set while the holders of a committed file share what is asked for.
     shares: Option<Box<Shares>>,
+    feed: Option<Box<Feed<H>>>,
+    slicing: Slicing,
     search: Search,
     /// A relay has let this node down.
     shuns_relays: bool,
@@ -106,6 +113,8 @@ impl<H: Host> Fetch<H> {
             pins: Pins::new(),
             upstream: None,
             shares: None,
+            feed: None,
+            slicing: Slicing::default(),
             search: Search::default(),
             shuns_relays: false,
             shuns_stripes: false,
@@ -115,7 +124,8 @@ impl<H: Host> Fetch<H> {
     }
 
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
-        self.upstream.iter().flat_map(|upstream| upstream.links.iter()).chain(self.pins.links())
+        let upstream = self.upstream.iter().flat_map(|upstream| upstream.links.iter());
+        upstream.chain(self.pins.links()).chain(self.feed.iter().map(|feed| &feed.link))
     }
 
     pub fn route(&self) -> Option<Route> {
@@ -151,7 +161,8 @@ impl<H: Host> Fetch<H> {
         let is_shared = purpose == Purpose::Cache
             && self.shares.is_some()
             && self.pins.links().any(|pinned| Arc::ptr_eq(pinned, link));
-        (is_shared || self.is_on(link) && cache.takes(purpose))
+        let is_fed = self.feed.as_ref().is_some_and(|feed| feed.brings(link, purpose));
+        (is_shared || is_fed || self.is_on(link) && cache.takes(purpose))
             .then_some((&cache.blob, !cache.is_stalled))
     }
 
@@ -216,6 +227,9 @@ impl<H: Host> Fetch<H> {
         message: ToFetcher,
         needs: &Needs,
     ) {
+        if self.feed.as_ref().is_some_and(|feed| Arc::ptr_eq(&feed.link, link)) {
+            return self.end_feed(cx, needs);
+        }
         let Some(upstream) = self.upstream.as_mut().filter(|it| it.links.has(link)) else {
             return self.pins.hear(cx, link, &message);
         };
@@ -229,6 +243,7 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Opened { pushed, early } => {
                 (upstream.is_open, upstream.is_pushed) = (true, pushed);
                 (upstream.sweep, upstream.notifies_at) = (None, None);
+                self.drop_feed(cx);
                 self.cache.drop_early(cx);
                 self.cache.early = early;
                 if pushed {
@@ -240,13 +255,20 @@ impl<H: Host> Fetch<H> {
                 upstream.notifies_at = None;
                 self.final_bytes = self.final_bytes.max(bytes);
             }
-            ToFetcher::Final { early, .. } if self.cache.early != Some(early) => {}
+            ToFetcher::Final { early, .. } | ToFetcher::Feed { early, .. }
+                if self.cache.early != Some(early) => {}
+            ToFetcher::Feed { early, second, from } => self.start_feed(cx, early, second, from),
             ToFetcher::Final { intact: true, .. } => self.cache.early = None,
             ToFetcher::Final { intact: false, .. } => {
                 upstream.sweep = None;
+                self.drop_feed(cx);
                 self.cache.drop_early(cx);
             }
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
+                let has_rejoined = std::mem::take(&mut self.slicing.has_rejoined);
+                if let Some(holder) = upstream.holder.filter(|_| has_rejoined) {
+                    self.pins.adopt(cx, holder, link.clone(), true);
+                }
                 self.connect(cx, relay, None, Route::Ticket(ticket), needs);
             }
             ToFetcher::Redirect { .. } => self.fail(cx, Fault::Absent),
@@ -261,13 +283,32 @@ impl<H: Host> Fetch<H> {
         route: Route,
         needs: &Needs,
     ) {
+        // A redirect would make the holder let go of a file that only this node has open.
+        match self.pins.take(node) {
+            Some(pinned) => self.open_on(cx, pinned, holder, Route::Direct, needs),
+            None => self.open_on(cx, cx.host.link_to(node), holder, route, needs),
+        }
+    }
+
+    fn open_on(
+        &mut self,
+        cx: &mut Context<H>,
+        link: Arc<H::Link>,
+        holder: Option<Incarnation>,
+        route: Route,
+        needs: &Needs,
+    ) {
         self.forget_asked(cx);
-        let from = if needs.gathers { needs.first.start } else { 0 };
+        let Range { start: from, end } = match &self.slicing.expected {
+            _ if needs.gathers => needs.first.clone(),
+            Some(slice) => slice.clone(),
+            None => 0..needs.first.end,
+        };
         let limit = match needs.gathers || needs.first.is_empty() {
             true => needs.bytes.map_or(u64::MAX, |_| from + WINDOW_BYTES),
-            false => self.read_ahead_bytes(cx),
+            false => from.saturating_add(self.read_ahead_bytes(cx)),
         };
-        let first = self.cache.lacks(from..needs.first.end.min(limit)).pop().unwrap_or_default();
+        let first = self.cache.lacks(from..end.min(limit)).pop().unwrap_or_default();
         self.cache.asked.add(first.clone());
         self.last_holder = holder.or(self.last_holder);
         let may_offer = needs.holders.is_none() && needs.offered_bytes.is_some();
@@ -277,11 +318,6 @@ impl<H: Host> Fetch<H> {
             used: cx.host.room().used(),
             most_bytes,
         });
-        // A redirect would make the holder let go of a file that only this node has open.
-        let (link, route) = match self.pins.take(node) {
-            Some(pinned) => (pinned, Route::Direct),
-            None => (cx.host.link_to(node), route),
-        };
         let open = Open { first, route, offer, gathers: needs.gathers };
         cx.send(&link, Message::ToServer(ToServer::Open(open)));
         let (is_open, is_pushed, sweep, notifies_at, watch) = Default::default();
@@ -298,7 +334,8 @@ impl<H: Host> Fetch<H> {
         });
     }
 
-    fn forget_asked(&mut self, cx: &Context<H>) {
+    fn forget_asked(&mut self, cx: &mut Context<H>) {
+        self.drop_feed(cx);
         self.cache.drop_early(cx);
         self.cache.asked = Ranges::default();
         self.shares = None;
@@ -312,11 +349,12 @@ impl<H: Host> Fetch<H> {
         }
         self.pins.close(cx);
         self.forget_asked(cx);
-        (self.search, self.counted) = Default::default();
+        (self.search, self.counted, self.slicing) = Default::default();
     }
 
     fn fail(&mut self, cx: &mut Context<H>, fault: Fault) {
         let Some(Upstream { links, holder, is_open, .. }) = self.upstream.take() else { return };
+        self.slicing.has_rejoined = false;
         self.shuns_stripes |= links.iter().count() > 1;
         let link = links.close_others(cx);
         match (fault, holder) {
@@ -374,6 +412,8 @@ impl<H: Host> Fetch<H> {
         if self.upstream.as_ref().is_some_and(|upstream| self.must_leave(cx, upstream, needs)) {
             self.fail(cx, Fault::Unreachable);
         }
+        self.tend_feed(cx, needs);
+        self.rejoin_if_strayed(cx, needs);
         let has_prospects = self.upstream.is_some() || self.find_upstream(cx, needs);
         // A gatherer needs no pins, but for fetching much.
         let is_long =
@@ -417,6 +457,7 @@ impl<H: Host> Fetch<H> {
             Next::Wait => {}
             Next::Holder(holder) => {
                 let is_direct = self.shuns_relays || needs.gathers || needs.relays_from.is_some();
+                let is_direct = is_direct || self.slicing.expected.is_some();
                 let route = if is_direct { Route::Direct } else { Route::Any };
                 self.connect(cx, holder.node(), Some(holder), route, needs);
             }

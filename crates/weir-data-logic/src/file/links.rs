@@ -81,6 +81,10 @@ impl<H: Host> File<H> {
             (ToServer::Open(open), _) => {
                 index.map(|index| self.serves.swap_remove(index));
                 if let Err(refusal) = self.open_for(cx, link, open) {
+                    // One that has had it open here is sent on, and its handles still count on this copy.
+                    if index.is_some() && matches!(refusal, ToFetcher::Redirect { .. }) {
+                        drop(self.open_for(cx, link, Open::BARE));
+                    }
                     cx.send(link, Message::ToFetcher(refusal));
                 }
             }

@@ -237,6 +237,7 @@ impl<H: Host> File<H> {
         self.timers_set[timer as usize] = false;
         self.further_copies().for_each(|copy| copy.tick(cx, timer));
         if timer == Timer::Tick {
+            self.share_serves(cx);
             self.sendings.iter_mut().for_each(Sending::tick);
             self.with_fetch(cx, |fetch, cx, needs| fetch.tick(cx, needs));
         }
@@ -387,7 +388,13 @@ impl<H: Host> File<H> {
         }
         let read_bytes =
             self.sources.committed_sum().filter(|_| self.readers > 0).map(|it| it.bytes);
-        self.sources.fetch.iter_mut().for_each(|fetch| fetch.cache.lock(cx, read_bytes));
+        let bytes = self.sources.committed_sum().map(|it| it.bytes);
+        self.sources.fetch.iter_mut().for_each(|fetch| {
+            fetch.cache.lock(cx, read_bytes);
+            if self.readers == 0 {
+                fetch.end_slice(cx, bytes);
+            }
+        });
         if !self.is_read() || self.sources.fetch.iter().any(|fetch| fetch.cache.is_locked()) {
             return;
         }
@@ -395,7 +402,8 @@ impl<H: Host> File<H> {
             || !self.parked.is_empty()
             || self.relays_from().is_some()
         {
-            self.sources.fetch.get_or_insert_with(|| Box::new(Fetch::new(cx)));
+            let fetch = self.sources.fetch.get_or_insert_with(|| Box::new(Fetch::new(cx)));
+            read_bytes.into_iter().for_each(|bytes| fetch.expect_slice(cx, bytes));
         }
         if self.with_fetch(cx, |fetch, cx, needs| fetch.tend(cx, needs)) == Some(false) {
             // Those below can ask the holders as well as this node can.

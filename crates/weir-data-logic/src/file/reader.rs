@@ -94,14 +94,18 @@ impl<H: Host> File<H> {
         request: Request,
         ahead: &mut ReadAhead,
     ) -> Result<Answer<H>, u64> {
+        if self.sources.fetch.as_mut().is_some_and(|fetch| fetch.note_read(request.range())) {
+            self.tend(cx);
+        }
         let mut read = Parked::new(cx.node.token(), request);
         let answer = read.advance(cx, &mut self.sources);
         if let Some(fetch) =
             self.sources.fetch.as_mut().filter(|_| self.sources.holding.link().is_none())
         {
             let limit_bytes = fetch.read_ahead_bytes(cx) / u64::from(self.readers.max(1));
+            let end = fetch.end_of_slice();
             for range in ahead.after(request.range(), limit_bytes, self.sources.fate.is_some()) {
-                self.sources.want(cx, range);
+                self.sources.want(cx, range.start.min(end)..range.end.min(end));
             }
         }
         let token = read.token;

@@ -26,7 +26,12 @@ pub struct Writer<H: Host> {
     is_sealed: bool,
     is_abandoned: bool,
     unsent: Option<Part>,
+    /// No byte has ever been changed or cut off, so whatever another node has of it is right so far.
+    is_pristine: bool,
 }
+
+/// A home that has left this much unsent at a tick is short of network or of cores.
+const FED_BEHIND_BYTES: u64 = 1 << 20;
 
 impl<H: Host> Writer<H> {
     pub fn pushes(&mut self) -> impl Iterator<Item = &mut Push<H>> {
@@ -60,6 +65,7 @@ impl<H: Host> File<H> {
             is_sealed,
             is_abandoned,
             unsent: None,
+            is_pristine: true,
         }));
         blob
     }
@@ -86,6 +92,7 @@ impl<H: Host> File<H> {
             is_sealed,
             is_abandoned,
             unsent: None,
+            is_pristine: false,
         }));
     }
 
@@ -101,6 +108,10 @@ impl<H: Host> File<H> {
     pub fn set_series(&mut self, series: u64) {
         self.series = Some(series);
         self.further_copies().for_each(|copy| _ = copy.series.get_or_insert(series));
+    }
+
+    pub fn favour(&mut self, nodes: crate::Favoured) {
+        self.writer.iter_mut().for_each(|it| it.copies.second.favoured = Some(nodes.clone()));
     }
 
     /// The catalog has logged its create, so its second copy can begin.
@@ -169,14 +180,33 @@ impl<H: Host> File<H> {
             self.tend_writer(cx);
         }
         self.count_unsent(cx);
-        self.serves.iter_mut().filter(|_| is_rewrite).for_each(Serve::rewritten);
+        if is_rewrite {
+            self.rewritten();
+        }
         self.pass_on(cx);
     }
 
     /// `cut` is the new length, if that is shorter.
     pub fn truncated(&mut self, cut: Option<u64>) {
         self.further_copies().for_each(|copy| copy.truncated(cut));
-        self.serves.iter_mut().filter(|_| cut.is_some()).for_each(Serve::rewritten);
+        if cut.is_some() {
+            self.rewritten();
+        }
+    }
+
+    fn rewritten(&mut self) {
+        self.writer.iter_mut().for_each(|writer| writer.is_pristine = false);
+        self.serves.iter_mut().for_each(Serve::rewritten);
+    }
+
+    /// A home that is behind with both a copy and caches has its second fill half of those caches.
+    pub(super) fn share_serves(&mut self, cx: &mut Context<H>) {
+        let writer = self.writer.as_ref().filter(|it| it.is_pristine && !self.serves.is_empty());
+        let Some(copy) = writer.map(|writer| &writer.copies.second) else { return };
+        let Some(second) = copy.behind_by(cx, FED_BEHIND_BYTES) else { return };
+        let reached = copy.blob.prefix().saturating_sub(FED_BEHIND_BYTES);
+        let early = self.serves.iter_mut().filter(|serve| serve.may_be_fed_by(second));
+        early.step_by(2).for_each(|serve| serve.hand_to(cx, second, reached));
     }
 
     /// Follows a rename. A file that has been streamed stays so, since readers may have its bytes.

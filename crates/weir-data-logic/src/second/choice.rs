@@ -2,8 +2,10 @@
 //!
 //! Which those are is decided by [`Racks`](weir_core::Racks) alone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use weir_core::{Incarnation, NodeId};
 
 use super::race::Cause;
@@ -34,6 +36,26 @@ type Candidate = (Incarnation, Peer);
 pub struct Need<'a> {
     pub rank: u8,
     pub beside: &'a [NodeId],
+    pub favoured: Option<&'a Favoured>,
+}
+
+/// The nodes on which some files are likely to be read. They can be changed until a copy is placed.
+#[derive(Clone, Default)]
+pub struct Favoured(Arc<Mutex<BTreeSet<NodeId>>>);
+
+impl Favoured {
+    pub fn set(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        *self.0.lock() = nodes.into_iter().collect();
+    }
+
+    /// Leaves only those that it has, if there are any.
+    fn narrow(&self, nodes: &mut Vec<Candidate>) {
+        let favoured = self.0.lock();
+        let is_favoured = |(member, _): &Candidate| favoured.contains(&member.node());
+        if nodes.iter().any(is_favoured) {
+            nodes.retain(is_favoured);
+        }
+    }
 }
 
 /// The members that may hold it, whichever of the nodes beside it keeps its copy.
@@ -50,7 +72,7 @@ fn allowed<H: Host>(cx: &Context<H>, beside: &[NodeId]) -> Arc<[Incarnation]> {
 /// Those with least against them, and what that is.
 fn fittest<H: Host>(
     cx: &Context<H>,
-    Need { rank, beside }: Need,
+    Need { rank, beside, .. }: Need,
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> (Vec<Candidate>, Drawbacks) {
     let (members, nearly_full) = (allowed(cx, beside), cx.host.room().nearly_full(rank));
@@ -77,7 +99,7 @@ pub fn is_fit<H: Host>(cx: &Context<H>, need: Need, reader: Incarnation) -> bool
 }
 
 /// Whether any node that may hold the copy has just said that it has no room for it.
-pub fn is_any_full<H: Host>(cx: &Context<H>, Need { rank, beside }: Need) -> bool {
+pub fn is_any_full<H: Host>(cx: &Context<H>, Need { rank, beside, .. }: Need) -> bool {
     allowed(cx, beside).iter().any(|member| cx.peer(member.node()).refuses(rank, cx.now))
 }
 
@@ -89,7 +111,7 @@ pub fn most_used<H: Host>(cx: &Context<H>, chosen: NodeId) -> Option<Used> {
 }
 
 /// The expected reader, or else the emptiest and least busy of the recent readers or of this node's
-/// partners. `race` is why there is to be a rival, which is no use if it is in trouble too.
+/// partners, among those that are favoured. `race` is why there is to be a rival, which is no use if it is in trouble too.
 ///
 /// If the expected reader is this node, the copy is for safety alone. It then keeps away from
 /// readers, whose links are wanted for what they read.
@@ -113,7 +135,9 @@ pub fn choose<H: Host>(
         return None;
     } else if let Some((reader, _)) = nodes.iter().find(|(it, _)| Some(it.node()) == expected) {
         return Some(*reader);
-    } else if expected != Some(me) && nodes.iter().any(is_reader) {
+    }
+    need.favoured.inspect(|favoured| favoured.narrow(&mut nodes));
+    if expected != Some(me) && nodes.iter().any(is_reader) {
         nodes.retain(is_reader);
     } else {
         if !nodes.iter().all(is_reader) {

@@ -19,6 +19,7 @@ use std::time::Duration;
 use weir_core::{Incarnation, NodeId, Shape, Sum};
 
 use self::attempt::Attempt;
+pub use self::choice::Favoured;
 use self::choice::Need;
 use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
 use self::streak::Streak;
@@ -86,6 +87,7 @@ pub struct Second<H: Host> {
     retry_at: Duration,
     /// The nodes that have, or are getting, the file's other copy, if it has three.
     pub beside: Vec<NodeId>,
+    pub favoured: Option<Favoured>,
 }
 
 impl<H: Host> Second<H> {
@@ -117,6 +119,7 @@ impl<H: Host> Second<H> {
             avoided: Vec::new(),
             retry_at: Duration::ZERO,
             beside: Vec::new(),
+            favoured: None,
         }
     }
 
@@ -139,7 +142,7 @@ impl<H: Host> Second<H> {
     }
 
     fn need(&self) -> Need<'_> {
-        Need { rank: self.rank, beside: &self.beside }
+        Need { rank: self.rank, beside: &self.beside, favoured: self.favoured.as_ref() }
     }
 
     /// False if bytes have been confirmed to anyone, or have not gone to a second yet.
@@ -160,6 +163,12 @@ impl<H: Host> Second<H> {
     /// The node that has, or is getting, the second copy.
     pub fn node(&self) -> Option<Incarnation> {
         self.attempts.first().map(|attempt| attempt.node).or(self.rested_on)
+    }
+
+    /// The node that is getting it with no rival, if that is so far behind.
+    pub fn behind_by(&self, cx: &Context<H>, bytes: u64) -> Option<NodeId> {
+        let [only] = &self.attempts[..] else { return None };
+        (only.unsent_bytes() >= bytes && only.is_taking(cx)).then_some(only.node.node())
     }
 
     pub fn lags(&self) -> bool {

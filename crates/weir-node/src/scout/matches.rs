@@ -223,7 +223,7 @@ impl Scout {
         if !folder.parts.as_ref().is_none_or(has_news) {
             return;
         }
-        folder.parts = splitter.sight(folder.id, folder.parts.take()).await;
+        folder.parts = splitter.sight((folder.id, dir), folder.parts.take()).await;
         let Some(Sighted { condition, versions, nodes }) = folder.parts.clone() else { return };
         for (number, (id, version)) in ids.zip(versions).enumerate() {
             let near = nodes.get(number).copied().into_iter().collect();

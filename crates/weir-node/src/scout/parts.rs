@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Condition, DirId, NodeId, Outcome, Query, QueueQuery, Request, Roster, Seat, ShardOp,
+    Answer, Condition, Crew, DirId, Name, NodeId, Outcome, Request, Roster, Seat, ShardOp,
     Slowness, SplitId, SplitOp, SplitQuery, Splitting, Version, Weight,
 };
 
@@ -22,8 +22,8 @@ pub(super) struct Splitter {
     node: Node,
     step: Arc<str>,
     pub count: u16,
-    /// Where the next directory's first part goes, so that a few parts do not all go to the same workers.
-    turn: usize,
+    /// How often it may still wait for more workers.
+    settles: usize,
 }
 
 /// How one directory's parts stand.
@@ -37,11 +37,15 @@ pub(super) struct Sighted {
 
 impl Splitter {
     pub fn new(node: Node, step: Arc<str>, count: u16) -> Self {
-        Self { node, step, count, turn: 0 }
+        Self { node, step, count, settles: MOST_SETTLES }
     }
 
     /// Splits `dir` if that is due. `earlier` is what this gave the last time. `None` if it has gone.
-    pub async fn sight(&mut self, dir: DirId, earlier: Option<Sighted>) -> Option<Sighted> {
+    pub async fn sight(
+        &mut self,
+        (dir, path): (DirId, &Name),
+        earlier: Option<Sighted>,
+    ) -> Option<Sighted> {
         let id = SplitId { dir, step: self.step.clone(), count: self.count };
         let mut nodes = earlier.map(|it| it.nodes).unwrap_or_default();
         let mut answer = self.node.call(id.ask(SplitQuery::State)).await;
@@ -61,18 +65,9 @@ impl Splitter {
             }
         };
         if condition == Condition::Unfired && nodes.is_empty() {
-            nodes = self.spread().await;
+            nodes = self.crew().await.spread(path);
         }
         Some(Sighted { condition, versions, nodes })
-    }
-
-    /// Nothing is known yet of where the bytes will be, so each slot gets the same share.
-    async fn spread(&mut self) -> Vec<NodeId> {
-        let (workers, count) = (self.workers().await, usize::from(self.count));
-        let slots: usize = workers.iter().map(|(_, slots)| *slots as usize).sum();
-        let first = if count < slots { (self.turn - 1) % slots } else { 0 };
-        self.turn += count;
-        weir_core::seat_by_bytes(&[], &workers, first + count).into_iter().skip(first).collect()
     }
 
     /// A part whose attempt has not said where it waits is taken to be where it was `meant` to go.
@@ -82,12 +77,9 @@ impl Splitter {
         seats: &BTreeMap<u16, Seat>,
         meant: &[NodeId],
     ) -> Vec<Seat> {
-        let (count, mut unseated) = (usize::from(self.count), Vec::new());
-        if meant.is_empty() && seats.len() < count {
-            unseated =
-                weir_core::seat_by_bytes(members, &self.workers().await, count - seats.len());
-        }
-        let mut unseated = unseated.into_iter();
+        let is_placed = !meant.is_empty() || seats.len() >= self.count.into();
+        let crew = if is_placed { Crew::default() } else { self.crew().await };
+        let mut unseated = crew.by_bytes(members);
         let mut seat = |number| {
             seats.get(&number).copied().unwrap_or_else(|| {
                 let node = meant.get(usize::from(number)).copied().or_else(|| unseated.next());
@@ -97,23 +89,16 @@ impl Splitter {
         self.node.roster(|roster| (0..self.count).map(|it| slowed(seat(it), roster)).collect())
     }
 
-    /// Those on nodes that are not slow, if there are any.
-    async fn workers(&mut self) -> Vec<(NodeId, u32)> {
-        let ask = async || {
-            let ask = Request::Query(Query::Queue(QueueQuery::Workers(self.step.clone())));
-            if let Ok(Outcome::Workers(all)) = self.node.call(ask).await { all } else { Vec::new() }
-        };
-        let mut all = ask().await;
-        for _ in 0..if self.turn == 0 { MOST_SETTLES } else { 0 } {
+    async fn crew(&mut self) -> Crew {
+        let mut crew = self.node.crew(&self.step).await.unwrap_or_default();
+        for _ in 0..std::mem::take(&mut self.settles) {
             tokio::time::sleep(SETTLE).await;
-            if std::mem::replace(&mut all, ask().await).len() >= all.len() {
+            let now = self.node.crew(&self.step).await.unwrap_or_default();
+            if std::mem::replace(&mut crew, now) == crew {
                 break;
             }
         }
-        self.turn = self.turn.max(1);
-        let mut fit = all.clone();
-        self.node.roster(|roster| fit.retain(|(node, _)| !roster.slow.contains_key(node)));
-        if fit.is_empty() { all } else { fit }
+        crew
     }
 }
 

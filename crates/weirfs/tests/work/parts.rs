@@ -125,6 +125,26 @@ fn each_part_runs_on_a_holder_of_its_bytes_whether_it_has_waited_or_not() {
 }
 
 #[test]
+fn second_copies_go_to_the_parts_nodes_where_those_write_nothing() {
+    let rules = rules(SIX).replace(r#", keep = "until-read""#, "");
+    let cluster = Cluster::builder(WEIR, &rules).nodes(8).start();
+    let workers = [3, 5].map(|node| imager(&cluster, node, 2, ""));
+    await_count(&cluster, "workers", 2);
+    // The first file has its node ask who the workers are.
+    let first = "mkdir -p cal/1; exec 3> cal/1/a.vis; echo paused; read -r; echo a >&3";
+    let first = weir_testkit::tasks::paused(cluster.task(0, "cal", first));
+    await_count(&cluster, "running", 2);
+    write(&cluster, 0, "b c d e f");
+    weir_testkit::tasks::resumed(first).succeeds();
+    end(&cluster, workers, 0);
+    for name in ["b", "c", "d", "e", "f"] {
+        let listed = cluster.weir(&["ls", "--json", &format!("cal/1/{name}.vis")]).succeeds();
+        let has = |node| listed.contains(&format!("\"{}\"", cluster.name(node)));
+        assert!(has(3) || has(5), "{listed}");
+    }
+}
+
+#[test]
 fn a_retry_gets_the_same_members_after_the_other_parts_have_freed_theirs() {
     let cluster = Cluster::start(WEIR, &rules(SIX));
     write(&cluster, 0, "a b c d e f");

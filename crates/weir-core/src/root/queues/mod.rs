@@ -578,9 +578,7 @@ impl Root {
                 })
             }),
             QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
-            QueueQuery::SideInputs(..) | QueueQuery::WasAttempt(..) | QueueQuery::Workers(_) => {
-                true
-            }
+            QueueQuery::SideInputs(..) | QueueQuery::WasAttempt(..) | QueueQuery::Crew(_) => true,
             QueueQuery::Repeated(task) => {
                 !matches!(self.steps.check_not_replaced(*task), Err(Refusal::Busy { .. }))
             }
@@ -607,9 +605,11 @@ impl Root {
                     });
                 Ok(Outcome::Names(inputs.map(|it| it.beside(path)).unwrap_or_default()))
             }
-            QueueQuery::Workers(step) => {
-                let all = self.queues.0.get(step).into_iter().flat_map(|queue| &queue.workers);
-                Ok(Outcome::Workers(all.map(|(id, it)| (id.0.node.node(), it.slots)).collect()))
+            QueueQuery::Crew(step) => {
+                let queue = self.queues.0.get(step).ok_or(Refusal::NotFound)?;
+                let parts = crate::Each::parts_of(&queue.each).ok_or(Refusal::NotFound)?.1;
+                let workers = queue.workers.iter().map(|(id, it)| (id.0.node.node(), it.slots));
+                Ok(Outcome::Crew(crate::Crew::new(parts, workers.collect(), &self.roster)))
             }
             QueueQuery::WasAttempt(step, task) => {
                 let known = &self.queues.0.get(step).ok_or(Refusal::NotFound)?.remembered;

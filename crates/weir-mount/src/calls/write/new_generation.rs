@@ -316,6 +316,7 @@ fn follow(
 ) -> Hold {
     let (task, path) = (call.process().task.key, place.path.to_string());
     writer.set_series(task);
+    call.fs.node.nodes_of_parts(&place.path).into_iter().for_each(|nodes| writer.favour(nodes));
     call.fs.events.tell(FileEvent::Created { file: writer.id(), path, task });
     GrowingFile::spawn(
         &call.fs.growing_files,
