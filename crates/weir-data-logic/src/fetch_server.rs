@@ -31,6 +31,8 @@ pub struct Serve<H: Host> {
     early: Option<bool>,
     /// Set until the fetcher has been told that it is open, to whether a push brings it everything.
     unanswered: Option<bool>,
+    /// See [`Askers::are_many`].
+    pub is_unwelcome: bool,
     /// The second that the fetcher was last sent to.
     fed_by: Option<NodeId>,
 }
@@ -43,12 +45,20 @@ pub struct Askers {
 }
 
 impl Askers {
+    /// Whether it has no place left. It then sends the other holder's fetchers no share of theirs.
+    pub fn are_many(&self, now: Duration) -> bool {
+        self.nodes.len() >= FAN_OUT && self.are_recent(now)
+    }
+
+    fn are_recent(&self, now: Duration) -> bool {
+        now.saturating_sub(self.asked_at) <= Timer::Linger.delay() / 2
+    }
+
     pub fn redirect(&mut self, node: NodeId, now: Duration) -> Option<ToFetcher> {
-        if now.saturating_sub(std::mem::replace(&mut self.asked_at, now))
-            > Timer::Linger.delay() / 2
-        {
+        if !self.are_recent(now) {
             self.nodes.clear();
         }
+        self.asked_at = now;
         let place = self.nodes.iter().position(|&asker| asker == node).unwrap_or_else(|| {
             self.nodes.push(node);
             self.nodes.len() - 1
@@ -87,6 +97,7 @@ impl<H: Host> Serve<H> {
             awaits_push: false,
             early: is_early.then_some(true),
             unanswered: Some(pushed).filter(|_| !matches!(route, Route::Fed(_))),
+            is_unwelcome: false,
             fed_by: None,
         }
     }
@@ -129,7 +140,10 @@ impl<H: Host> Serve<H> {
         // That answer promises to keep the file, which a relay can do only once a holder has.
         let is_held = sources.fetch.as_ref().is_none_or(|fetch| fetch.supply() == Supply::Held);
         if let Some(pushed) = self.unanswered.take_if(|_| is_held) {
-            self.say(cx, ToFetcher::Opened { pushed, early: self.early() });
+            self.say(
+                cx,
+                ToFetcher::Opened { pushed, early: self.early(), is_busy: self.is_unwelcome },
+            );
         }
         if let Some(intact) = self.early.take_if(|_| sources.holding.changing().is_none()) {
             self.say(cx, ToFetcher::Final { early: self.flow.token, intact });

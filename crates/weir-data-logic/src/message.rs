@@ -94,6 +94,9 @@ pub enum ToFetcher {
         pushed: bool,
         /// Bytes will come as [`Purpose::Early`] with this number.
         early: Option<u64>,
+        /// The sender serves as many as it should, so a pin is to ask it for no share.
+        #[serde(default)]
+        is_busy: bool,
     },
     Redirect {
         relay: NodeId,

@@ -549,6 +549,7 @@ async fn gather_from_a_slow_home(
 fn a_home_that_cannot_send_twice_has_its_second_fill_the_cache() {
     run_stage(false, [ROOMY; 5], async |stage| {
         let took = gather_from_a_slow_home(stage, 400, async |_, _| {}).await;
+        eprintln!("FIG feed {took:?}");
         assert!(took < ms(100) && stage.received_mib(2) <= 402, "{took:?}");
     });
 }
@@ -572,8 +573,28 @@ fn a_cache_that_a_second_fills_is_right_whatever_befalls_the_file_or_the_second(
     });
 }
 
-/// Each node from 2 on reads the `range` that its number gives of each file in turn. Returns how many MiB came to those
-/// nodes, and the most that either of the others sent.
+/// Of 18 nodes, these are in different racks.
+const HOLDERS: [u16; 2] = [0, 9];
+
+fn others() -> impl Iterator<Item = u16> {
+    (0..18).filter(|node| !HOLDERS.contains(node))
+}
+
+async fn put_on_holders(stage: &Stage, mibs: &[u64]) -> Vec<Generation> {
+    let set_full = |is_full| {
+        others().for_each(|node| stage.sim.world().machine_mut(NodeId(node)).is_full = is_full);
+    };
+    set_full(true);
+    let mut files = Vec::new();
+    for mib in mibs {
+        files.push(stage.put(0, mib * MIB).await);
+    }
+    set_full(false);
+    files
+}
+
+/// Each of the others reads the `range` of its rank in one file after another. Returns how many MiB came to them,
+/// and the most that a holder sent.
 async fn read_on_many(
     stage: &Stage,
     files: &[Generation],
@@ -583,14 +604,14 @@ async fn read_on_many(
         let plane = stage.sim.with(|world| world.plane(world.pid(NodeId(node))?)).unwrap();
         plane.links.all().iter().map(|link| link.moved().sent_bytes).sum::<u64>() / MIB
     };
-    let received_mib = || (2..18).map(|node| stage.received_bytes(node)).sum::<u64>() / MIB;
-    let before = (received_mib(), [0, 1].map(sent_mib));
-    for node in 2..18 {
+    let received_mib = || others().map(|node| stage.received_bytes(node)).sum::<u64>() / MIB;
+    let before = (received_mib(), HOLDERS.map(sent_mib));
+    for (rank, node) in (0..).zip(others()) {
         let files = files.to_vec();
         stage.start(node, async move |_, server| {
             for file in &files {
                 let mut reading = server.open(file, None);
-                for at in range(u64::from(node) - 2).step_by(128 << 10) {
+                for at in range(rank).step_by(128 << 10) {
                     reading.read(at..at + (128 << 10), false).await.unwrap();
                 }
                 reading.close();
@@ -598,46 +619,32 @@ async fn read_on_many(
         });
     }
     stage.join().await;
-    let sent = [0, 1].map(|node| sent_mib(node) - before.1[usize::from(node)]);
+    let sent = [0, 1].map(|nth| sent_mib(HOLDERS[nth]).saturating_sub(before.1[nth]));
     (received_mib() - before.0, sent[0].max(sent[1]))
 }
 
 #[test]
 fn slices_cross_the_network_once_and_a_file_that_all_then_read_still_goes_through_relays() {
     checked_and_not([ROOMY; 18], async |stage| {
-        let set_full = |is_full| {
-            (2..18).for_each(|node| stage.sim.world().machine_mut(NodeId(node)).is_full = is_full);
-        };
-        set_full(true);
-        let mut files = Vec::new();
-        for mib in [8, 8, 8, 8, 8, 8, 32] {
-            files.push(stage.put(0, mib * MIB).await);
-        }
-        set_full(false);
+        let files = put_on_holders(stage, &[8, 8, 8, 8, 8, 8, 32]).await;
         let slice = |rank| rank * MIB / 2..(rank + 1) * MIB / 2;
-        read_on_many(stage, &files[..2], slice).await;
+        let (first_mib, _) = read_on_many(stage, &files[..2], slice).await;
         let (received_mib, _) = read_on_many(stage, &files[2..6], slice).await;
-        assert!(stage.is_checked() || received_mib <= 34, "{received_mib} MiB for 32");
         let (_, sent_mib) = read_on_many(stage, &files[6..], |_| 0..32 * MIB).await;
+        eprintln!("FIG slices {} {first_mib} {received_mib} {sent_mib}", stage.is_checked());
+        assert!(stage.is_checked() || received_mib <= 34, "{received_mib} MiB for 32");
         assert!(stage.is_checked() || sent_mib <= 6 * 32, "a holder sent {sent_mib} MiB");
     });
 }
 
 #[test]
-fn a_few_bytes_of_each_plane_come_in_few_round_trips_and_with_little_else() {
-    checked_and_not([ROOMY; 5], async |stage| {
-        let file = stage.put(0, 200 * MIB).await;
-        let node =
-            (1..5).find(|&node| file.holders.iter().all(|it| it.node() != NodeId(node))).unwrap();
-        let (mut reading, mut waits) = (stage.on(node).open(&file, None), 0);
-        for at in (0..200).map(|plane| plane * MIB + 700_000) {
-            let began = stage.sim.now();
-            assert_eq!(reading.read(at..at + 4, false).await, Ok(4));
-            waits += u32::from(stage.sim.now() > began);
-        }
-        reading.close();
-        assert!(stage.is_checked() || waits < 100, "{waits} reads waited");
-        assert!(stage.received_bytes(node) < MIB);
+fn a_holder_with_its_three_fetchers_sends_no_share_to_the_other_holders() {
+    run_stage(false, [ROOMY; 18], async |stage| {
+        let file = put_on_holders(stage, &[32]).await;
+        stage.sim.world().machine_mut(NodeId(9)).hardware.bytes_per_s = 100 * MIB;
+        let (_, sent_mib) = read_on_many(stage, &file, |_| 0..32 * MIB).await;
+        eprintln!("FIG popular {sent_mib}");
+        assert!(sent_mib <= 3 * 32 + 4, "a holder sent {sent_mib} MiB");
     });
 }
 

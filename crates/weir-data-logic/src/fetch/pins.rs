@@ -21,6 +21,8 @@ struct Pin<H: Host> {
     link: Option<Arc<H::Link>>,
     asked_at: Duration,
     is_answered: bool,
+    /// It has too many fetchers of its own to send a share.
+    is_busy: bool,
 }
 
 impl<H: Host> Pins<H> {
@@ -34,7 +36,8 @@ impl<H: Host> Pins<H> {
 
     /// The holders that have it open, and can be asked for bytes.
     pub fn answered(&self) -> impl Iterator<Item = NodeId> {
-        let links = self.0.iter().filter(|pin| pin.is_answered).flat_map(|pin| &pin.link);
+        let links =
+            self.0.iter().filter(|pin| pin.is_answered && !pin.is_busy).flat_map(|pin| &pin.link);
         links.filter(|link| !link.is_dead()).map(|link| link.peer())
     }
 
@@ -66,7 +69,13 @@ impl<H: Host> Pins<H> {
         is_answered: bool,
     ) {
         self.0.reserve_exact(1);
-        self.0.push(Pin { holder, link: Some(link), asked_at: cx.now, is_answered });
+        self.0.push(Pin {
+            holder,
+            link: Some(link),
+            asked_at: cx.now,
+            is_answered,
+            is_busy: false,
+        });
     }
 
     /// Gives up the link on which `node` has the file open, to be read from.
@@ -81,6 +90,7 @@ impl<H: Host> Pins<H> {
                 return true;
             }
             pin.is_answered = true;
+            pin.is_busy = matches!(message, ToFetcher::Opened { is_busy: true, .. });
             if matches!(message, ToFetcher::Absent { .. } | ToFetcher::Redirect { .. }) {
                 // This may answer an earlier open, and the pin's own may yet succeed.
                 cx.send(link, Message::ToServer(ToServer::Close));
