@@ -151,6 +151,11 @@ impl Data {
         self.0.host.room().cache_bytes()
     }
 
+    /// See [`weir_data_logic::Node::expected_slice`].
+    pub fn expected_slice(&self, bytes: u64) -> Option<std::ops::Range<u64>> {
+        self.0.host.node.expected_slice(bytes)
+    }
+
     /// Gets a whole copy to keep from one of `from`, which then goes to disk. Only a few run at a time.
     pub async fn fetch_copy(
         &self,

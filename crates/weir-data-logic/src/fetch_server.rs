@@ -31,8 +31,7 @@ pub struct Serve<H: Host> {
     early: Option<bool>,
     /// Set until the fetcher has been told that it is open, to whether a push brings it everything.
     unanswered: Option<bool>,
-    /// See [`Askers::are_many`].
-    pub is_unwelcome: bool,
+    has_said_busy: bool,
     /// The second that the fetcher was last sent to.
     fed_by: Option<NodeId>,
 }
@@ -97,7 +96,7 @@ impl<H: Host> Serve<H> {
             awaits_push: false,
             early: is_early.then_some(true),
             unanswered: Some(pushed).filter(|_| !matches!(route, Route::Fed(_))),
-            is_unwelcome: false,
+            has_said_busy: false,
             fed_by: None,
         }
     }
@@ -113,6 +112,13 @@ impl<H: Host> Serve<H> {
 
     pub fn say(&self, cx: &mut Context<H>, message: ToFetcher) {
         cx.send(&self.flow.link, Message::ToFetcher(message));
+    }
+
+    /// See [`Askers::are_many`].
+    pub fn say_busy(&mut self, cx: &mut Context<H>) {
+        if self.route == Route::Direct && !std::mem::replace(&mut self.has_said_busy, true) {
+            self.say(cx, ToFetcher::Busy);
+        }
     }
 
     pub fn may_be_fed_by(&self, second: NodeId) -> bool {
@@ -140,10 +146,7 @@ impl<H: Host> Serve<H> {
         // That answer promises to keep the file, which a relay can do only once a holder has.
         let is_held = sources.fetch.as_ref().is_none_or(|fetch| fetch.supply() == Supply::Held);
         if let Some(pushed) = self.unanswered.take_if(|_| is_held) {
-            self.say(
-                cx,
-                ToFetcher::Opened { pushed, early: self.early(), is_busy: self.is_unwelcome },
-            );
+            self.say(cx, ToFetcher::Opened { pushed, early: self.early() });
         }
         if let Some(intact) = self.early.take_if(|_| sources.holding.changing().is_none()) {
             self.say(cx, ToFetcher::Final { early: self.flow.token, intact });

@@ -94,9 +94,6 @@ pub enum ToFetcher {
         pushed: bool,
         /// Bytes will come as [`Purpose::Early`] with this number.
         early: Option<u64>,
-        /// The sender serves as many as it should, so a pin is to ask it for no share.
-        #[serde(default)]
-        is_busy: bool,
     },
     Redirect {
         relay: NodeId,
@@ -120,6 +117,8 @@ pub enum ToFetcher {
         second: NodeId,
         from: u64,
     },
+    /// The sender serves as many as it should, so a pin is to ask it for no share.
+    Busy,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -98,6 +98,11 @@ impl Node {
         now < self.joined_at.get().copied().unwrap_or_default() + self.settings.timeout
     }
 
+    /// What programs here are likely to read of another node's file of this size, if that is only a slice.
+    pub fn expected_slice(&self, bytes: u64) -> Option<std::ops::Range<u64>> {
+        self.slices.lock().expect(bytes)
+    }
+
     /// A number that this node has not used before, and greater than all that it has.
     pub fn token(&self) -> u64 {
         self.tokens.fetch_add(1, Relaxed)

@@ -239,8 +239,9 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Absent { damaged: false } if is_first => self.fail(cx, Fault::Absent),
             // This may answer an earlier open on that link.
             ToFetcher::Absent { .. } => self.fail(cx, Fault::Unreachable),
+            ToFetcher::Busy => {}
             _ if !is_first => {}
-            ToFetcher::Opened { pushed, early, .. } => {
+            ToFetcher::Opened { pushed, early } => {
                 (upstream.is_open, upstream.is_pushed) = (true, pushed);
                 (upstream.sweep, upstream.notifies_at) = (None, None);
                 self.drop_feed(cx);

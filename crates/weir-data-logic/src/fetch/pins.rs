@@ -90,7 +90,7 @@ impl<H: Host> Pins<H> {
                 return true;
             }
             pin.is_answered = true;
-            pin.is_busy = matches!(message, ToFetcher::Opened { is_busy: true, .. });
+            pin.is_busy |= matches!(message, ToFetcher::Busy);
             if matches!(message, ToFetcher::Absent { .. } | ToFetcher::Redirect { .. }) {
                 // This may answer an earlier open, and the pin's own may yet succeed.
                 cx.send(link, Message::ToServer(ToServer::Close));

@@ -56,7 +56,7 @@ fn is_alike(one: &Range<u64>, other: &Range<u64>) -> bool {
 
 impl Habit {
     /// The same offsets again, or else the same share of the file.
-    fn expect(&self, bytes: u64) -> Option<Range<u64>> {
+    pub fn expect(&self, bytes: u64) -> Option<Range<u64>> {
         let [Some(before), Some(last)] = &self.0 else { return None };
         let read = match before.read == last.read && before.of_bytes != last.of_bytes {
             true => last.read.clone(),
@@ -79,7 +79,7 @@ impl<H: Host> Fetch<H> {
     /// A program has opened a committed file of so many bytes, and read nothing yet.
     pub fn expect_slice(&mut self, cx: &Context<H>, bytes: u64) {
         if self.slicing.read.is_none() && self.slicing.expected.is_none() {
-            self.slicing.expected = cx.node.slices.lock().expect(bytes);
+            self.slicing.expected = cx.node.expected_slice(bytes);
         }
     }
 

@@ -126,12 +126,14 @@ impl<H: Host> File<H> {
             return Err(redirect);
         }
         let mut serve = Serve::new(cx, link, route, is_early, pushed);
-        serve.is_unwelcome = self.askers.as_ref().is_some_and(|askers| askers.are_many(cx.now));
         serve.awaits_push = gathers && pushed;
         serve.flow.owed.add(if pushed { 0..0 } else { first });
         self.away.came_back(link.peer());
         self.serves.reserve_exact(1);
         self.serves.push(serve);
+        if self.askers.as_ref().is_some_and(|askers| askers.are_many(cx.now)) {
+            self.serves.iter_mut().for_each(|serve| serve.say_busy(cx));
+        }
         Ok(())
     }
 

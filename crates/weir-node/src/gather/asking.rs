@@ -125,7 +125,11 @@ impl Gatherer {
             true => (ask.range == Self::WHOLE).then_some(u64::MAX),
             false => Some(share_bytes).filter(|&it| !shape.streamed && expected_bytes.max(1) <= it),
         };
-        let gather = Gather { from: ask.range.start, bytes: ask.bytes, offered_bytes };
+        let mut gather = Gather { from: ask.range.start, bytes: ask.bytes, offered_bytes };
+        if ask.is_sliced {
+            let slice = node.0.data.expected_slice(ask.generation.state.sum()?.bytes)?;
+            (gather.from, gather.bytes) = (slice.start, ask.bytes.min(slice.end - slice.start));
+        }
         let reader = node.gather(ask.dir, &ask.generation, gather).ok()?;
         let unwanted = self.0.state.lock().plan.hold(id, Hold { reader: reader.clone(), room });
         drop(unwanted);

@@ -225,7 +225,13 @@ impl Gatherer {
         let (dir, inode) = (listed.dir, listed.inode);
         listed.guess = Some(until.clone().drop_guard());
         self.spawn(&until, async move {
-            let Some(_claim) = gatherer.claim(inode, patience).await else { return };
+            // Slices add up to the directory once, however many nodes gather their own.
+            let is_sliced = gatherer.0.node.0.data.expected_slice(u32::MAX.into()).is_some();
+            let claim = if is_sliced { None } else { gatherer.claim(inode, patience).await };
+            if claim.is_none() && !is_sliced {
+                return;
+            }
+            let allow = if is_sliced { Plan::allow_slices } else { allow };
             let opened = {
                 let state = &mut *gatherer.0.state.lock();
                 let listed = state.guesses.listed.as_mut().filter(|listed| listed.dir == dir);

@@ -6,8 +6,9 @@
 //! | Lists or reads a ruled directory, of whose kind its step opened only some files here lately | Their namesakes |
 //! | Waits to list one with no such history, on the first node of its step to do so | All its files, while they grow |
 //! | Listed one and opened more files than was expected, on the first node to do so | More, the more it has opened |
+//! | The same, on any node whose programs read a slice of each file | That slice of more |
 //!
-//! `guessing` decides among the last three, from the node's `habits`. `watch` finds the files in this node's
+//! `guessing` decides among the last four, from the node's `habits`. `watch` finds the files in this node's
 //! views, `plan` says which is next, and `asking` asks for it within the `room` that all tasks share.
 
 mod asking;

@@ -32,6 +32,8 @@ pub(super) struct Plan {
     asks: usize,
     /// Whether only the opens so far justify asking.
     is_wary: bool,
+    /// Whether only the node's usual slice is wanted of a file that is guessed at.
+    is_sliced: bool,
 }
 
 struct File {
@@ -78,17 +80,24 @@ pub(super) struct Ask {
     pub range: Range<u64>,
     pub bytes: u64,
     pub is_named: bool,
+    pub is_sliced: bool,
 }
 
 impl Plan {
     pub fn allow_all(&mut self) {
-        self.is_wary = false;
+        (self.is_wary, self.is_sliced) = (false, false);
     }
 
     /// From now on, asks for a quarter of the square of the files opened. A task that reads 10 of
     /// 1,600 costs 25 more, and one that reads them all, in any order, has them asked for after 80.
     pub fn allow_by_opens(&mut self) {
-        (self.is_wary, self.asks) = (true, 0);
+        (self.is_wary, self.is_sliced, self.asks) = (true, false, 0);
+    }
+
+    /// The same, for a slice of each.
+    pub fn allow_slices(&mut self) {
+        self.allow_by_opens();
+        self.is_sliced = true;
     }
 
     /// The turn of one more directory, after all the others.
@@ -202,6 +211,7 @@ impl Plan {
             range: file.range.clone(),
             bytes: file.asked_bytes,
             is_named: file.is_named,
+            is_sliced: self.is_sliced && !file.is_named,
         })
     }
 

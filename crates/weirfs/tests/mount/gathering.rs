@@ -102,6 +102,30 @@ fn of_many_nodes_that_wait_for_a_directory_only_one_pulls_it_all() {
 }
 
 #[test]
+fn a_task_that_reads_a_slice_of_each_file_is_sent_those_slices_ahead_and_no_more() {
+    let cluster = start_six();
+    let write = r#"
+        os.makedirs("sets/a")
+        for n in range(60): open(f"sets/a/{n:03}", "wb").write(bytes([n]) * (2_000_000 + n * 20_000))
+        for name in "ab": open(f"sets/a/{name}.dat", "w").close()"#;
+    cluster.task(0, "w", &python(write)).succeeds();
+    let before = received_bytes(&cluster, 5);
+    let read = r#"
+        for n, name in enumerate(sorted(os.listdir("sets/a"))[:60]):
+            if n == 16: print("paused"); input()
+            with open(f"sets/a/{name}", "rb", 0) as file:
+                size = os.fstat(file.fileno()).st_size
+                file.seek(size // 2)
+                assert file.read(size // 20) == bytes([n]) * (size // 20)"#;
+    let mut reader = cluster.task(5, "r", &python(read));
+    reader.wait_for_output("paused");
+    wait_until("later slices", || received_bytes(&cluster, 5) - before > 3500 * KB);
+    finish(reader);
+    // The slices have 7.8 MB, and the files 155.
+    assert!(received_bytes(&cluster, 5) - before < 15_000 * KB);
+}
+
+#[test]
 fn a_task_is_sent_what_it_says_that_it_will_read_and_no_more() {
     let cluster = start_six();
     finish(grow_set(&cluster, "early", "pass"));
