@@ -97,10 +97,15 @@ impl<H: Host> Fetch<H> {
         *has_strayed
     }
 
-    /// Nothing beyond this is worth asking for ahead.
-    pub fn end_of_slice(&self) -> u64 {
-        let both = self.slicing.expected.as_ref().zip(self.slicing.read.as_ref());
-        both.filter(|(slice, read)| read.end <= slice.end).map_or(u64::MAX, |(slice, _)| slice.end)
+    /// Nothing beyond this is worth asking for ahead of `read`.
+    pub fn end_of_slice(&self, read: &Range<u64>) -> u64 {
+        match &self.slicing.expected {
+            // Each open reads the first byte, to prove that the file is there.
+            Some(_) if read.end <= 1 => 0,
+            Some(slice) if read.end <= slice.end && read.end > slice.start => slice.end,
+            Some(_) if read.end <= HEADER_BYTES => HEADER_BYTES,
+            _ => u64::MAX,
+        }
     }
 
     /// Its last reader has left. `bytes` is the file's size, if it has committed.

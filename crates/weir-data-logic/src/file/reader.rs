@@ -103,7 +103,7 @@ impl<H: Host> File<H> {
             self.sources.fetch.as_mut().filter(|_| self.sources.holding.link().is_none())
         {
             let limit_bytes = fetch.read_ahead_bytes(cx) / u64::from(self.readers.max(1));
-            let end = fetch.end_of_slice();
+            let end = fetch.end_of_slice(&request.range());
             for range in ahead.after(request.range(), limit_bytes, self.sources.fate.is_some()) {
                 self.sources.want(cx, range.start.min(end)..range.end.min(end));
             }
