@@ -10,14 +10,17 @@ Both were tried on one overloaded machine, so the figures are bytes. Slices were
 |---|---|---|
 | 84f244c1 | 5.4 to 5.9 | 4.2 to 4.3 |
 | A node learns its slice, and goes to a holder | 4.3 | 3.0 |
-| It gathers only that slice | GATHER1 | GATHER2 |
+| It gathers only that slice | 3.5 | 2.7 |
+| No read-ahead follows the open's read of the first byte | 3.1 | 1.94 |
+| With `--will-read-bytes`: 84f244c1; now | 3.0; 2.07 | 3.0; 1.97 |
 
-There were four causes:
+There were five causes:
 
 - A relay fetched each slice on its reader's behalf, so it crossed once for each level of the tree.
 - Each open brought the first 256 KiB, which nobody read.
 - Read-ahead ran past the slice's end.
-- One node guessed that it would read everything, and gathered the whole directory.
+- One node guessed that it would read everything, and gathered the whole directory. In a first scan it still does.
+- Each open reads the first byte, and for a gathered file that drew 512 KiB of read-ahead.
 
 A node now remembers the span that was read of its last two remote files. If those are alike, as offsets or as shares of their files, it asks a holder for that span with the next open. Every such node may then gather its slices ahead.
 
