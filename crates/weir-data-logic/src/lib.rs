@@ -19,7 +19,7 @@
 //! | `fetch` | Filling a cache from the holders or a relay, and keeping the file open at every holder |
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
-//! | `node`, `peers`, `lateness`, `turns`, `closed` | What all files on a node share |
+//! | `node`, `peers`, `lateness`, `habit`, `turns`, `closed` | What all files on a node share |
 //! | `gate` | What others must have shown before a copy goes |
 //! | `overflow`, `room`, `eviction` | What leaves the node, who may take memory, and what leaves that first |
 //! | `message`, `error`, `ranges` | Plain values |
@@ -36,6 +36,7 @@ mod file;
 mod flow;
 mod further_copies;
 pub mod gate;
+mod habit;
 mod host;
 mod lateness;
 pub mod message;

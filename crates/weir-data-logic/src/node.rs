@@ -42,7 +42,7 @@ pub struct Node {
     pub unsent: Unsent,
     pub(crate) peers: Mutex<Peers>,
     pub(crate) lateness: Mutex<Lateness>,
-    pub(crate) slices: Mutex<crate::fetch::Habit>,
+    pub(crate) slices: Mutex<crate::habit::Habit>,
     pub(crate) closed: Closed,
     /// Files that have lately found no room for a second copy.
     pub(crate) unplaced: Mutex<BTreeSet<GenId>>,

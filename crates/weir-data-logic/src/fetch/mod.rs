@@ -22,7 +22,6 @@ use self::feed::Feed;
 use self::pins::Pins;
 use self::search::{Fault, Next, Search};
 use self::shares::Shares;
-pub(crate) use self::slices::Habit;
 use self::slices::Slicing;
 use self::stripes::Stripes;
 use self::sweep::{Sweep, WINDOW_BYTES};
