@@ -35,12 +35,13 @@ stream  = true
 poll    = true
 
 [[files]]
-path    = "*/*/*.dat"
-writer  = "write"
-readers = ["read"]
-commit  = "close"
-stream  = true
-poll    = true
+path      = "*/*/*.dat"
+writer    = "write"
+readers   = ["read"]
+commit    = "close"
+stream    = true
+poll      = true
+read_only = true
 "#;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]

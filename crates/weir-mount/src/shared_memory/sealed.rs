@@ -1,6 +1,7 @@
 //! A node's sealed copies of committed files. Each counts against its memory for as long as it is mapped.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,7 +28,8 @@ const MOST_COPIES: usize = 256;
 /// The threads that fill one copy, and those that fill all.
 const FILLERS: u64 = 4;
 static ALL_FILLERS: Semaphore = Semaphore::const_new(8);
-const SPAN_BYTES: u64 = 8 << 20;
+/// Asking for huge pages waits for every core, so each thread does so as seldom as it can.
+const SPAN_BYTES: Range<u64> = 8 << 20..128 << 20;
 const READ_BYTES: usize = 2 << 20;
 /// If bytes take longer to come, the mapping is left to the mount, where only those that are touched are awaited.
 const READ_LIMIT: Duration = Duration::from_secs(2);
@@ -167,7 +169,7 @@ impl SealedCopies {
 
 async fn make(reading: Reader, bytes: u64) -> Option<Sealed> {
     let shared = Arc::new((Sealed::new(bytes).ok()?, AtomicU64::new(0)));
-    let fillers = (0..FILLERS.min(bytes.div_ceil(SPAN_BYTES))).map(async |_| {
+    let fillers = (0..FILLERS.min(bytes.div_ceil(SPAN_BYTES.start))).map(async |_| {
         let _place = ALL_FILLERS.acquire().await;
         let (shared, reading, runtime) = (shared.clone(), reading.clone(), Handle::current());
         spawn_blocking(move || {
@@ -185,9 +187,12 @@ async fn make(reading: Reader, bytes: u64) -> Option<Sealed> {
 
 /// Takes one span after another from `next`.
 async fn fill(memory: &Sealed, reading: &Reader, next: &AtomicU64) -> Option<()> {
+    let bytes = memory.address().bytes;
+    let span_bytes = bytes.div_ceil(FILLERS).next_multiple_of(READ_BYTES as u64);
+    let span_bytes = span_bytes.clamp(SPAN_BYTES.start, SPAN_BYTES.end);
     loop {
-        let mut offset = next.fetch_add(SPAN_BYTES, Relaxed);
-        let len = memory.address().bytes.saturating_sub(offset).min(SPAN_BYTES) as usize;
+        let mut offset = next.fetch_add(span_bytes, Relaxed);
+        let len = bytes.saturating_sub(offset).min(span_bytes) as usize;
         if len == 0 {
             return Some(());
         }
