@@ -93,7 +93,12 @@ def change_through_a_sent_descriptor(path: str) -> None:
         link = server.accept()[0]
         [fd] = socket.recv_fds(link, 1, 1)[1]
     changes = [lambda: os.write(fd, b"new"), lambda: os.ftruncate(fd, 1), lambda: os.posix_fallocate(fd, 0, 99 * MIB)]
-    print(*map(refusal, changes), in_child(lambda: mmap.mmap(fd, 0).write(b"new")) == -signal.SIGBUS)
+
+    def store() -> int:
+        """Before Linux 6.6 the mapping itself is refused."""
+        return refusal(lambda: mmap.mmap(fd, 0).write(b"new")) == "ENODEV"
+
+    print(*map(refusal, changes), in_child(store) in (-signal.SIGBUS, True))
     print(os.pread(fd, 3, 0) == pages[:3])
 
 
