@@ -31,11 +31,11 @@ otherwise closed each new ring with a write that was already on its way.
 Any thread can end the process, between another's claim and its bytes. That harms only a later writer through the same descriptor. So beside threads, a ring takes `write` only on a file that the process has opened itself.
 
 A file that is read through the page cache is now lent a ring too, unless it has under 1 MiB or has been opened twice before. The guess from a step's earlier calls so decides only what the library does not serve.
-Before Linux 6.6 every committed file is read through that cache, so none had a ring there.
+Before Linux 6.6 every committed file is read through that cache, so none had a ring there. An `until-read` file still has none there: it gets a private FUSE inode, which has no final size to judge by.
 
 ## What it costs
 
-On this VM a system call that does nothing takes 250 ns. A call beside threads makes four, where one in a single thread makes three, and `pread` one.
+On this VM a system call that does nothing takes 250 ns. A call beside threads makes four, where one in a single thread makes three, and `pread` one. [The figures](timing-bytes-0.12.0.md) have the rest.
 
 ## The limit
 

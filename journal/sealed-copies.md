@@ -45,5 +45,5 @@ This VM returns free huge pages to its host after 2 s. The arena pays the same a
 ## What is left
 
 - The goal of three times tmpfs is missed. It needs the bytes to arrive in the copy, so that `mmap` waits for nothing.
-- `pread` and `read` do not use the copy. Each would have to prove that its descriptor still means the file, and a `read` would move the offset apart from the bytes.
+- `pread` and `read` have since been given [windows](windows.md) on the copy. [Later figures](timing-bytes-0.12.0.md) put `mmap` at 1.1 times tmpfs.
 - Reusing a copy's pages would spare their first touch. But the kernel says whether a pipe still holds one only to `F_SEAL_WRITE`, which cannot be undone.

@@ -22,6 +22,8 @@ A request costs about as much as copying 64 KiB. So a handle gets a window once 
 
 For `until-read`, each call notes its range in the ring before it counts. The server adds those up when the ring closes, which is before any `close` returns. A gap of 4,096 bytes frees the file and one of 4,097 does not, as through the mount.
 
+On Linux 6.1 such a file got no window, and the mount gave the right bytes. A window's own gain has not been timed.
+
 ## Copies for a step that maps many files
 
 Copies stayed for a second after their last use, so a quick step filled its eighth of memory with files that it had finished, and mapped the rest through the mount. Now an unmapped copy makes room, and hands its loan on,
