@@ -26,6 +26,9 @@ pub struct Effort {
     pub lag: Duration,
     /// All the time in which it has not waited for other tasks, which a repeat would need too.
     pub work: Duration,
+    /// If it waits for a link that crawls, how long that would take to carry what its node's attempts wait for.
+    #[serde(default)]
+    pub crawl: Duration,
 }
 
 impl Effort {

@@ -43,6 +43,8 @@ pub struct Attempting {
     /// Its match.
     pub path: Name,
     pub held_by: HeldBy,
+    /// Whether it waits for bytes to come, or for its outputs' second copies.
+    pub awaits_link: bool,
     /// The size of its members, if it is a part.
     pub share_bytes: Option<u64>,
 }
@@ -76,8 +78,19 @@ impl Mount {
             let awaits_share = share_bytes.is_none() && run.part().is_some();
             let others = (is_full || awaits_share).then_some(HeldBy::Others);
             let held_by = calls.chain(in_ring).chain(others).max();
+            let mut own = waits.0.iter().filter(|it| it.task == task.key);
+            let awaits_link = held_by == Some(HeldBy::ItsMatch)
+                || held_by < Some(HeldBy::Others)
+                    && (run.first.get() == Some(&First::Exit)
+                        || own.any(|it| it.awaited == Awaited::SecondCopy));
             let (task, path) = (work.task, work.path.clone());
-            Some(Attempting { task, path, held_by: held_by.unwrap_or(HeldBy::Nobody), share_bytes })
+            Some(Attempting {
+                task,
+                path,
+                awaits_link,
+                held_by: held_by.unwrap_or(HeldBy::Nobody),
+                share_bytes,
+            })
         };
         tasks.iter().filter_map(describe).collect()
     }

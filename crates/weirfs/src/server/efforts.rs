@@ -15,6 +15,10 @@ use super::Server;
 const SAMPLED_EVERY: Duration = Duration::from_millis(200);
 /// A repeat must fetch its match and copy its outputs again, so an attempt is allowed as long as that may take.
 const REPEATED_BYTES_PER_S: f64 = 50e6;
+/// A link crawls if it has carried this little, the busier way, while an attempt has waited for it so long. One
+/// that carries next to nothing says rather that its other end is silent.
+const CRAWLING_BYTES_PER_S: std::ops::Range<f64> = 100e3..REPEATED_BYTES_PER_S / 5.0;
+const CRAWLING_FOR: Duration = Duration::from_millis(550);
 /// How many of a file's neighbours tell the usual size.
 const NEIGHBOURS: usize = 64;
 
@@ -25,6 +29,15 @@ struct Meter {
     lag: Duration,
     work: Duration,
     told: (Duration, Duration),
+    /// What the node had sent and received when it began to wait for its link, with its match whole.
+    link_wait: Option<Traffic>,
+    has_told_of_crawl: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Traffic {
+    at: Instant,
+    bytes: [u64; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +59,7 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
         };
         let (mut before, span, mut news) =
             (std::mem::take(&mut meters), began.elapsed(), Vec::new());
+        let traffic = (!attempts.is_empty()).then(|| server.traffic());
         for attempt in attempts {
             // One that is seen for the first time may have only just begun.
             let Some(mut meter) = before.remove(&attempt.task) else {
@@ -53,8 +67,16 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
                 continue;
             };
             _ = timeout(SAMPLED_EVERY, meter.sample(node, &attempt, span)).await;
-            news.extend(meter.news(attempt.task));
+            meter.link_wait =
+                meter.link_wait.or(traffic).filter(|_| attempt.awaits_link && meter.size.is_some());
             meters.insert(attempt.task, meter);
+        }
+        let waiting = meters.values().filter(|it| it.link_wait.is_some());
+        let awaited_bytes = waiting.filter_map(|it| Some(it.size?.bytes)).sum::<u64>();
+        for (&task, meter) in &mut meters {
+            let rate = traffic.and_then(|now| meter.crawling_rate(now));
+            let crawl = rate.map(|rate| Duration::from_secs_f64(awaited_bytes as f64 / rate));
+            news.extend(meter.news(task, crawl.unwrap_or_default()));
         }
         if !news.is_empty() {
             node.tell_efforts(step.clone(), news);
@@ -62,7 +84,21 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
     }
 }
 
+impl Server {
+    fn traffic(&self) -> Traffic {
+        let network = self.node.traffic();
+        Traffic { at: Instant::now(), bytes: [network.sent_bytes, network.received_bytes] }
+    }
+}
+
 impl Meter {
+    fn crawling_rate(&self, now: Traffic) -> Option<f64> {
+        let began = self.link_wait.filter(|it| now.at - it.at >= CRAWLING_FOR)?;
+        let bytes = (now.bytes[0] - began.bytes[0]).max(now.bytes[1] - began.bytes[1]);
+        Some(bytes as f64 / (now.at - began.at).as_secs_f64())
+            .filter(|it| CRAWLING_BYTES_PER_S.contains(it))
+    }
+
     async fn sample(&mut self, node: &Node, attempt: &Attempting, span: Duration) {
         if let Some(bytes) = attempt.share_bytes {
             self.size = Some(Size { bytes, among: None, times_the_usual: 1.0 });
@@ -95,14 +131,16 @@ impl Meter {
     }
 
     /// Only when a figure has grown by an eighth, or the lag is over, so a long attempt says little.
-    fn news(&mut self, task: TaskId) -> Option<Effort> {
+    fn news(&mut self, task: TaskId, crawl: Duration) -> Option<Effort> {
         let (lag, work) = (self.excess(), self.work);
         let has_grown = |now: Duration, told: Duration| now >= Effort::LEAST.max(told + told / 8);
         let is_news =
             lag < self.told.0 || has_grown(lag, self.told.0) || has_grown(work, self.told.1);
-        is_news.then(|| {
+        let crawls = !crawl.is_zero();
+        let has_changed = std::mem::replace(&mut self.has_told_of_crawl, crawls) != crawls;
+        (is_news || has_changed).then(|| {
             self.told = (lag, work);
-            Effort { task, lag, work }
+            Effort { task, lag, work, crawl }
         })
     }
 }

@@ -93,3 +93,25 @@ fn stays_for(read: impl FnOnce(&Cluster) -> Running) {
     workers.into_iter().for_each(|worker| drop(exits(worker, 0)));
     assert_eq!(reader.succeeds(), "wrong\n");
 }
+
+#[test]
+fn an_attempt_behind_a_slow_link_is_moved_though_it_has_only_one_peer() {
+    let rules = format!("steps.cal.retry = 'clean'\n{RULES}");
+    let cluster = Cluster::builder(WEIR, &rules).nodes(4).separate_networks().start();
+    // A small file gives it its peer. The large one is whole on other nodes before its attempt reads it.
+    let line = r#"if [ $3 = b ]; then await go; fi; cksum < "$1" > cal/$2/$3.vis"#;
+    let slow = calibrator(&cluster, 3, 1, line);
+    ingest(&cluster, 0, "1/a");
+    cluster.wait_state(0, "cal/1/a.vis", "committed");
+    cluster.network().limit_rate(3, Some("8mbit"));
+    let write = "head -c 30M /dev/urandom > big; mv big raw/1/b.vis; cksum < raw/1/b.vis";
+    let sum = cluster.task(0, "ingest", write).succeeds();
+    await_notes(&cluster, "tries-1-b", 1);
+    let spare = calibrator(&cluster, 1, 1, line);
+    release(&cluster, "go");
+    assert_eq!(await_notes(&cluster, "tries-1-b", 2), ["3", "1"]);
+    cluster.network().limit_rate(3, None);
+    finish(&cluster, "ingest");
+    [slow, spare].into_iter().for_each(|worker| drop(exits(worker, 0)));
+    assert_eq!(read(&cluster, 0, "cal/1/b.vis"), sum);
+}

@@ -157,14 +157,21 @@ impl Peers {
     /// No more than there are free slots for. None if they are on many nodes: that is an overload, or
     /// harder work, which a repeat would only add to.
     fn take_far_behind(&mut self, queue: &Queue, root: &Root) -> Vec<TaskId> {
-        if self.running.is_empty() || self.ended.len() < FEWEST_PEERS {
+        if self.running.is_empty() || self.ended.is_empty() {
             return Vec::new();
         }
         let mut works = Vec::from_iter(self.ended.iter().copied());
         works.sort_unstable();
         let most_lag = LEAST_LAG + works[works.len() * 9 / 10] * TIMES_THE_PEERS;
-        let mut behind =
-            Vec::from_iter(self.running.values().filter(|it| it.lag >= most_lag).map(|it| it.task));
+        let lags = |it: &&Effort| it.lag >= most_lag && works.len() >= FEWEST_PEERS;
+        let mut behind = Vec::from_iter(self.running.values().filter(lags).map(|it| it.task));
+        // A link's rate is measured, so one peer will do to show that others' are better. It holds up all on its node.
+        let crawling = self.running.values().filter(|it| it.crawl >= most_lag * 2);
+        let crawling = BTreeSet::from_iter(crawling.map(|it| it.task.node));
+        if !crawling.is_empty() {
+            behind.retain(|task| !crawling.contains(&task.node));
+            behind.extend(queue.movable().filter(|task| crawling.contains(&task.node)));
+        }
         let nodes = BTreeSet::from_iter(behind.iter().map(|task| task.node.node()));
         if nodes.is_empty() || nodes.len() > (queue.nodes().len() / 4).max(1) {
             return Vec::new();

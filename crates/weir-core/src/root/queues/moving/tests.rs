@@ -62,7 +62,10 @@ impl Night {
         self.mover.told(
             &self.bench.root,
             "s",
-            tasks.into_iter().map(|&task| Effort { task, lag, work }).collect(),
+            tasks
+                .into_iter()
+                .map(|&task| Effort { task, lag, work, crawl: Duration::ZERO })
+                .collect(),
         );
     }
 
@@ -177,4 +180,23 @@ fn an_overload_moves_nothing() {
     let running = night.start(16);
     night.report(&running[..1], SECOND * 60, SECOND * 60);
     assert_eq!((night.wait(SECOND), night.slow()), (vec![], vec![]));
+}
+
+#[test]
+fn a_link_that_crawls_loses_all_its_attempts_at_once_unless_the_peers_took_as_long() {
+    for (peers_work, moves) in [(Duration::ZERO, 2), (SECOND * 20, 0)] {
+        let mut night = Night::new("steps.s.retry = 'clean'");
+        let peer = night.start(1)[0];
+        night.report([&peer], Duration::ZERO, peers_work);
+        night.bench.end(peer, true, AttemptEnd::default()).unwrap();
+        night.wait(TICK);
+        let running = night.start(9);
+        let shares_its_node =
+            |it: &&TaskId| running.iter().filter(|other| other.node == it.node).count() == 2;
+        let task = *running.iter().find(shares_its_node).unwrap();
+        let effort = Effort { task, lag: Duration::ZERO, work: SECOND, crawl: SECOND * 20 };
+        night.mover.told(&night.bench.root, "s", vec![effort]);
+        let moved = night.wait(TICK);
+        assert!(moved.len() == moves && moved.iter().all(|it| it.node == task.node), "{moved:?}");
+    }
 }
