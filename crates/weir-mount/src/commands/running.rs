@@ -43,7 +43,7 @@ pub struct Attempting {
     /// Its match.
     pub path: Name,
     pub held_by: HeldBy,
-    /// Whether it waits for bytes to come, or for its outputs' second copies.
+    /// Whether it waits for its match, the catalog or its outputs' second copies.
     pub awaits_link: bool,
     /// The size of its members, if it is a part.
     pub share_bytes: Option<u64>,
@@ -81,8 +81,7 @@ impl Mount {
             let mut own = waits.0.iter().filter(|it| it.task == task.key);
             let awaits_link = held_by == Some(HeldBy::ItsMatch)
                 || held_by < Some(HeldBy::Others)
-                    && (run.first.get() == Some(&First::Exit)
-                        || own.any(|it| it.awaited == Awaited::SecondCopy));
+                    && (run.first.get() == Some(&First::Exit) || own.next().is_some());
             let (task, path) = (work.task, work.path.clone());
             Some(Attempting {
                 task,

@@ -69,7 +69,10 @@ impl Queue {
             if !answering(loads, slow).any(|(_, load)| load.can_park()) {
                 break;
             }
-            if let Some(worker) = choose(loads, slow, &self.open[&key], Load::can_park) {
+            // A slow node would be no sooner for waiting there, and by the firing another may be free.
+            let is_well = |worker: &WorkerId| !slow.contains_key(&worker.0.node.node());
+            let chosen = choose(loads, slow, &self.open[&key], Load::can_park);
+            if let Some(worker) = chosen.filter(|it| is_well(it) || !loads.keys().any(is_well)) {
                 loads.entry(worker).or_default().add((Slot::Parked, age, false));
                 given.push((key, Some(worker), Slot::Parked));
             }
