@@ -29,6 +29,16 @@ The root decides the rest: no repeat, no fence, no end of the step. A step's onl
 
 A pause that retires the node takes the same way: the server hangs up on its `weir run`, which begins again.
 
+## Figures
+
+Each is one night of twelve scans on twelve servers, with sixteen chunks of 8 MB every 2 s, a deadline of 2 s, and every byte checked. The seven cores were 85 to 99% busy, and the build was for debugging. Before, an ingest node's four bands were lost for the rest of the night.
+
+| Fault | Chunks lost | A healthy writer's longest call, ms | Latest image, s |
+|---|---|---|---|
+| An ingest server is killed | Its 4 open ones | 78 | 2.2, for the short scan |
+| It is paused for 12 s | Its 4 open ones | 106 | 2.2; four more scans fired short before its late chunks came |
+| A calibration server is killed | None | 82 | 0.3 |
+
 ## What is left
 
 - A current directory below the top of the mount stays stale. Keeping it needs the last server's table of directories.

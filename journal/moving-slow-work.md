@@ -49,6 +49,23 @@ The two slow workers miss the goal of 3 s. The imager is allowed 2.6 s to fetch 
 
 At first the straggler's second scan was 15 s late. Its moved attempts ran on and kept reporting, and each report was taken for a peer that had ended after so long.
 
+## A link that crawls
+
+Lag shows a slow link only after seconds, and the imager's 7.7 s had a second cause: a step needed five peers, which for imagers is five scans.
+So an attempt that has waited 0.6 s for its link, with its match whole, also reports how long that link would take for all that its node's attempts wait for. That is a measurement, so one peer will do. Twice the usual limit moves every attempt on the node.
+A link that carries next to nothing does not count, since its other end may be paused.
+
+The nights are as above, on seven busy cores. Each figure is the latest image of one night, in seconds.
+
+| | A calibrator behind 20 Mbit/s | An imager |
+|---|---|---|
+| Before | 4.9 | 8.8 |
+| Waits for bytes and second copies count | 3.8, 3.4 | 27.9, 13.4, 6.3 |
+| So do waits for the catalog, and no match is parked on a slow node | 3.2, 2.4 | 3.5, 2.8, 3.4 |
+
+An imager's first wait is in its `open`, which counts as one for the catalog, so the first try did not see it. The 27.9 s were the night's last scan, and were not traced. The last two changes were not timed apart.
+Three nights of five still miss the goal of 3 s. The news that the match is whole, and the report, both cross the full link. How long they take was not measured.
+
 ## What is left
 
 - An attempt is moved only once its match is whole, or its node is silent. A follower that falls behind in mid-scan is not.
