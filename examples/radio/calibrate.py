@@ -57,6 +57,7 @@ def calibrate(source: str, path: str) -> None:
                 "WEIGHT": np.ones((BASELINES, 2)),
                 "UVW": telescope.uvw_m(time_s),
                 "TIME": np.full(BASELINES, EPOCH_S + time_s),
+                "INTERVAL": np.full(BASELINES, telescope.seconds(0, 1)),
                 "ANTENNA1": telescope.FIRST,
                 "ANTENNA2": telescope.SECOND,
             }

@@ -759,6 +759,8 @@ pub enum Query {
     Scans(ShardId, crate::ScanQuery),
     /// The least number that a later [`RootOp::Tick`] can give, in [`Outcome::Numbers`]. All earlier ones gave less.
     NextTick,
+    /// Like `Locate`, but a store's stand-in gives its largest file.
+    Sample(GenId),
 }
 
 /// How a request ended.
@@ -1023,9 +1025,9 @@ impl Request {
                 | Query::Turn(dir, _)
                 | Query::Split(crate::SplitId { dir, .. }, _),
             ) => GroupId::Shard(dir.shard()),
-            Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
-                GroupId::Shard(generation.shard())
-            }
+            Self::Query(
+                Query::Locate(generation) | Query::Fate(generation) | Query::Sample(generation),
+            ) => GroupId::Shard(generation.shard()),
         }
     }
 

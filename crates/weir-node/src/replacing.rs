@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use weir_core::{GenId, Name, Sealed, Seconds, State};
+use weir_core::{GenId, Located, Name, Query, Sealed, Seconds, State};
 use weir_fs::BEYOND_ALLOWANCE;
 use weir_store::Class;
 
@@ -70,10 +70,9 @@ impl Node {
 
     async fn has_any_on_disk(&self, inputs: impl Stream<Item = GenId>) -> bool {
         let is_on_disk = |id| async move {
-            match tokio::time::timeout(LOCATE_LIMIT, self.0.shell.locate(id)).await {
-                Ok(Some(found)) => {
-                    found.generation.stowed.is_some()
-                        || self.0.data.seems_on_disk(id, &found.generation.holders).await
+            match tokio::time::timeout(LOCATE_LIMIT, self.0.shell.find(Query::Sample, id)).await {
+                Ok(Some(Located { generation: file, .. })) => {
+                    file.stowed.is_some() || self.0.data.seems_on_disk(file.id, &file.holders).await
                 }
                 Ok(None) => false,
                 Err(_) => true,

@@ -202,8 +202,12 @@ impl Shell {
 
     /// None only if the catalog has no such generation.
     pub async fn locate(&self, generation: GenId) -> Option<Located> {
+        self.find(Query::Locate, generation).await
+    }
+
+    pub async fn find(&self, query: fn(GenId) -> Query, generation: GenId) -> Option<Located> {
         loop {
-            match self.call(Request::Query(Query::Locate(generation))).await {
+            match self.call(Request::Query(query(generation))).await {
                 Ok(Outcome::Located(located)) => return located,
                 Err(Refusal::Retired) => self.serving().await,
                 Ok(_) | Err(_) => return None,

@@ -88,6 +88,11 @@ fn the_recipe_for_parts_works() {
 }
 
 #[test]
+fn the_recipe_for_stores_works() {
+    follow(&read("docs/stores.md"));
+}
+
+#[test]
 fn the_page_on_ranks_works() {
     follow(&read("docs/ranks.md"));
 }

@@ -458,6 +458,9 @@ impl Leader {
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
                 shard.check_here(*id).map(|()| Outcome::Located(shard.locate(*id)))
             }
+            (Request::Query(Query::Sample(id)), State::Shard(shard), _) => {
+                shard.check_here(*id).map(|()| Outcome::Located(shard.locate(shard.sample(*id))))
+            }
             (Request::Query(Query::Fate(id)), State::Shard(shard), _) => {
                 shard.check_here(*id).map(|()| shard.fate(*id))
             }

@@ -28,8 +28,8 @@ pub enum Door {
     /// The directory is in no store.
     Outside,
     Open,
-    /// It is open, and this is the first of its files that the task reads. With the store's path and id.
-    FirstRead(Name, GenId),
+    /// It is open, and this is the first of its files that the task reads. With the store's top, path and id.
+    FirstRead(DirId, Name, GenId),
     /// The caller must [wait](await_open) for the store at this path.
     Shut(Name),
 }
@@ -60,7 +60,7 @@ pub async fn knock(call: &impl Caller, dir: DirId, path: &Name, need: Need) -> R
     }
     let is_read = door == Door::Open && need == Need::Bytes && call.step().is_some();
     match is_read && own.note_read(top, &info.path, head.id) {
-        true => Ok(Door::FirstRead(info.path.clone(), head.id)),
+        true => Ok(Door::FirstRead(top, info.path.clone(), head.id)),
         false => Ok(door),
     }
 }

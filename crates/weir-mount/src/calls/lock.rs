@@ -46,6 +46,12 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         return Ok(());
     };
     let path = named.path();
+    if !is_exclusive && guards_nothing(call, named, &lock) {
+        while !named.locks.try_set(lock, &None) {
+            await_free(call, &path, &named.locks, (&lock, named.inode), sleep).await?;
+        }
+        return Ok(());
+    }
     // A store's file has no rule, so the lock would commit it. A read-only `open` would have waited too.
     if sleep && call.is_step(|step| call.fs.node.pipeline().input_around(step, &path).is_some()) {
         Box::pin(await_input(call, named)).await?;
@@ -113,6 +119,12 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
             return Err(if sleep { Why::Busy.at(&place.path) } else { busy() });
         }
     }
+}
+
+/// A task sees one version of a store, whoever writes the next. So a shared lock there need keep no other node out.
+fn guards_nothing(call: &Call, named: &NamedFile, lock: &Lock) -> bool {
+    call.process().task.stores.try_look(&call.fs.node, named.dir(), |_| ()).is_some()
+        && named.locks.owned_like(lock).iter().all(|(_, claim)| claim.is_none())
 }
 
 /// Refuses a lock on a hard link that another node has removed. Once the lock is held, none can.

@@ -3,6 +3,7 @@
 //! | What the task has done | What is gathered |
 //! |---|---|
 //! | Said what it will read | That, and nothing else |
+//! | Opened a file in a store | Its small files |
 //! | Lists or reads a ruled directory, of whose kind its step opened only some files here lately | Their namesakes |
 //! | Waits to list one with no such history, on the first node of its step to do so | All its files, while they grow |
 //! | Listed one and opened more files than was expected, on the first node to do so | More, the more it has opened |
@@ -24,7 +25,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 use weir_core::{DirId, GenId, Name};
 use weir_data_io::Gather;
@@ -41,6 +42,9 @@ use crate::{Node, Reader};
 const CLOSE_AFTER: Duration = Duration::from_secs(2);
 /// A larger one is closed at once, since its copies stay in memory, and are spilled, while it is open.
 const SMALL_BYTES: u64 = 1 << 20;
+
+/// So many of a store's files and folders come unasked. A MeasurementSet has about 80.
+const NAMES_OF_A_STORE: usize = 128;
 
 /// What all of a node's tasks share.
 pub(crate) struct Gathering {
@@ -140,6 +144,14 @@ impl Gatherer {
     /// The task has been given these members of `dir`.
     pub fn is_given(&self, dir: DirId, names: &[Name]) {
         self.declare(dir, Wanted::Learnt(Arc::new(names.iter().cloned().collect())), Self::WHOLE);
+    }
+
+    /// The task has opened its first file in the store `top`.
+    pub fn enters_store(&self, top: DirId) {
+        if !self.0.state.lock().has_declared {
+            let wanted = Wanted::Small(Semaphore::new(NAMES_OF_A_STORE).into());
+            self.spawn(&self.0.stopped, Watch::new(self, top, wanted, Self::WHOLE).run());
+        }
     }
 
     fn declare(&self, dir: DirId, wanted: Wanted, range: Range<u64>) {

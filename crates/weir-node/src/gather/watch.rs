@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, State};
 use weir_rules::{DirCommit, Pattern};
 
-use super::Gatherer;
 use super::matches::Matches;
+use super::{Gatherer, SMALL_BYTES};
 
 /// How often a directory that has fired is checked for being done with.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -32,6 +32,8 @@ pub(super) enum Wanted {
     Learnt(Arc<BTreeSet<Name>>),
     /// What matches, in the directory of this path and below it.
     Matching(Arc<Pattern>, Name),
+    /// The small files in a store's folder and below it. Each file and folder takes one of the permits.
+    Small(Arc<Semaphore>),
 }
 
 impl Wanted {
@@ -42,7 +44,7 @@ impl Wanted {
                 Some(Arc::new([pattern.only_name_in(path)?.as_slice().into()].into()))
             }
             Self::Learnt(names) => Some(names.clone()),
-            Self::Matching(..) | Self::AllBut(_) => None,
+            Self::Matching(..) | Self::AllBut(_) | Self::Small(_) => None,
         }
     }
 }
@@ -115,7 +117,8 @@ impl Watch {
             };
             self.ask_for_growing(&info);
             self.gatherer.keep_asking();
-            let is_final = info.fired && matches.as_ref().is_none_or(|it| it.is_final);
+            let is_final = info.fired && matches.as_ref().is_none_or(|it| it.is_final)
+                || matches!(self.wanted, Wanted::Small(_));
             if !info.exists || self.is_done(is_final, &mut idle) {
                 return;
             }
@@ -156,7 +159,7 @@ impl Watch {
             *idle = (plan.opens, Instant::now());
         }
         let patience = match self.wanted {
-            Wanted::AllBut(_) | Wanted::Learnt(_) => GUESS_PATIENCE,
+            Wanted::AllBut(_) | Wanted::Learnt(_) | Wanted::Small(_) => GUESS_PATIENCE,
             Wanted::Matching(..) => DECLARED_PATIENCE,
         };
         has_fired && (idle.1.elapsed() > patience || self.seen.values().all(|it| !plan.has(it.id)))
@@ -176,7 +179,7 @@ impl Watch {
             DirCommit::Exit | DirCommit::After(_) | DirCommit::Maker => None,
         });
         let is_slice = match &self.wanted {
-            Wanted::AllBut(_) => false,
+            Wanted::AllBut(_) | Wanted::Small(_) => false,
             Wanted::Learnt(_) => true,
             Wanted::Matching(pattern, path) => !pattern.matches(path),
         };
@@ -234,6 +237,10 @@ impl Watch {
             && match &self.wanted {
                 Wanted::AllBut(opened) => !opened.contains(&generation.id),
                 Wanted::Learnt(names) => names.contains(name),
+                Wanted::Small(left) => {
+                    generation.state.sum().is_some_and(|sum| (1..SMALL_BYTES).contains(&sum.bytes))
+                        && left.forget_permits(1) == 1
+                }
                 Wanted::Matching(pattern, path) => {
                     pattern.matches(path) || pattern.matches(&path.join(name))
                 }
@@ -253,7 +260,7 @@ impl Watch {
             self.dir,
             generation.clone(),
             self.range.clone(),
-            !matches!(self.wanted, Wanted::AllBut(_)),
+            !matches!(self.wanted, Wanted::AllBut(_) | Wanted::Small(_)),
         );
     }
 
@@ -269,19 +276,21 @@ impl Watch {
     }
 
     fn follow_below(&mut self, child: DirId, name: &Name) {
-        let Wanted::Matching(pattern, path) = &self.wanted else { return };
-        let path = path.join(name);
-        if (pattern.matches(&path) || pattern.can_match_below(&path))
-            && self.followed.get(name) != Some(&child)
+        let wanted = match &self.wanted {
+            _ if self.followed.get(name) == Some(&child) => None,
+            Wanted::Matching(pattern, path) => Some(path.join(name))
+                .filter(|path| pattern.matches(path) || pattern.can_match_below(path))
+                .map(|path| Wanted::Matching(pattern.clone(), path)),
+            Wanted::Small(left) => {
+                (left.forget_permits(1) == 1).then(|| Wanted::Small(left.clone()))
+            }
+            Wanted::AllBut(_) | Wanted::Learnt(_) => None,
+        };
+        if let Some(wanted) = wanted
             && let Some(place) = self.gatherer.0.node.0.gathering.room.try_remember()
         {
             self.followed.insert(name.clone(), child);
-            let watch = Watch::new(
-                &self.gatherer,
-                child,
-                Wanted::Matching(pattern.clone(), path),
-                self.range.clone(),
-            );
+            let watch = Watch::new(&self.gatherer, child, wanted, self.range.clone());
             self.gatherer.spawn(&self.gatherer.0.stopped, watch.run().map(|()| drop(place)));
         }
     }

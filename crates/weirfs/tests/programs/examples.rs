@@ -24,6 +24,11 @@ fn radio() {
 }
 
 #[test]
+fn sets() {
+    assert!(run("sets").ends_with("The images are the same.\n"));
+}
+
+#[test]
 fn nights() {
     let printed = run("nights");
     let story = [

@@ -3,6 +3,7 @@
 mod committing;
 mod faults;
 mod members;
+mod reading;
 mod saving;
 mod versions;
 

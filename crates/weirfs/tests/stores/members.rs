@@ -100,3 +100,44 @@ fn it_is_kept_until_the_store_that_is_made_from_it_has_committed() {
     cluster.wait_state(2, "raw/a.ms", "freed");
     assert_eq!(cluster.state(2, "raw/b.ms").unwrap(), "committed");
 }
+
+#[test]
+fn parts_are_made_of_whole_stores() {
+    let cluster = start(SCAN);
+    let mut worker = cluster.weir_command(Some(1));
+    worker.args([
+        "work",
+        "--node",
+        cluster.name(1),
+        "--step",
+        "r",
+        "--each",
+        "raw",
+        "--parts",
+        "2",
+        "--",
+    ]);
+    let image = r#"for set; do cat $set/table.f0; done > $0"#;
+    worker.args(["bash", "-ec", image, "{mount}/plane{part}", "{files}"]);
+    let worker = cluster.spawn(worker);
+    for (node, name) in ["a", "b", "c"].into_iter().enumerate() {
+        maker(&cluster, node, name, "").succeeds();
+    }
+    cluster.weir(&["finish", "w"]).succeeds();
+    worker.succeeds();
+    assert_eq!(cluster.task(0, "add", "sort plane0 plane1").succeeds(), "a\nb\nc\n");
+}
+
+#[test]
+fn ranks_on_other_nodes_fill_their_tasks_store() {
+    let cluster = start("");
+    let rank = |set: &str, end: &str| {
+        let fill = format!("cd $WEIR_MOUNT; set=raw/{set}.ms text={set}; {FINISH}");
+        let join = format!("{WEIR} run --join --node {} -- bash -ec '{fill}'", cluster.name(1));
+        cluster.task(0, "w", &format!("set=raw/{set}.ms text={set}; {BEGIN}; {join}; {end}"))
+    };
+    rank("a", "").succeeds();
+    assert_eq!(cluster.task(2, "r", "cat raw/a.ms/table.{dat,f0}").succeeds(), "a\na\n");
+    rank("b", "exit 1").fails();
+    cluster.task(2, "r", "cat raw/b.ms/table.f0").fails_with(EIO);
+}

@@ -77,6 +77,17 @@ impl Shard {
         Survey { holders: holders.filter(|_| !is_lost).collect(), ..survey }
     }
 
+    /// For a store's stand-in, its largest file, which is the likeliest to be on a disk. Any other id stays.
+    pub fn sample(&self, id: GenId) -> GenId {
+        let Some((_, _, Entry { kind: Kind::Dir(top), .. })) = self.place(id) else { return id };
+        let largest = |(dir, _)| {
+            let size =
+                |entry: Entry| entry.member().and_then(|it| Some((it.state.sum()?.bytes, it.id)));
+            self.entries(dir).whole().iter().filter_map(|(_, entry)| size(entry)).max()
+        };
+        self.tree(top).into_iter().filter_map(largest).max().map_or(id, |(_, file)| file)
+    }
+
     /// Panics unless each store's record agrees with its tree.
     pub(in crate::shard) fn check_stores(&self) {
         for (&top, record) in &self.stores.records {

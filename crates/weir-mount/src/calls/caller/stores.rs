@@ -14,8 +14,9 @@ pub(crate) async fn enter(call: &Call, dir: DirId, path: &Name, need: Need) -> R
         match knock(call, dir, path, need).await? {
             Door::Outside => return Ok(false),
             Door::Open => return Ok(true),
-            Door::FirstRead(top, id) => {
+            Door::FirstRead(folder, top, id) => {
                 let task = &call.process().task;
+                task.gatherer().inspect(|it| it.enters_store(folder));
                 let place = || Place { dir, name: top.split().1.into(), path: top.clone() };
                 task.run.as_ref().inspect(|run| run.note_opened(&call.fs.node, place, id));
                 if let Some(timing) = task.timing() {
