@@ -140,6 +140,7 @@ pub(crate) struct Shard {
     splits: splits::Splits,
     #[serde(default, deserialize_with = "crate::added")]
     scans: scans::Scans,
+    #[serde(default, deserialize_with = "crate::added")]
     stores: stores::Stores,
     /// The sum of its directories'.
     #[serde(skip)]
