@@ -295,7 +295,8 @@ pub enum ShardOp {
     },
     /// Adds to a generation's [`Generation::dates`]. Like the next, only from
     /// [`Level::SETTLED`](crate::Level::SETTLED) on.
-    Date(GenId, crate::Dates),
+    /// It also does what [`Self::Outdate`] does with those generations.
+    Date(GenId, crate::Dates, #[serde(default, deserialize_with = "crate::added")] Vec<GenId>),
     /// Sets this [reader](crate::Launch::reader) aside in every [`Generation::read_by`] as its repeat starts,
     /// or puts it back once a success `stands` again. [`Outcome::Numbers`] says in how many it is aside.
     Unread {

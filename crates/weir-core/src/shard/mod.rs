@@ -432,9 +432,10 @@ impl Shard {
             ShardOp::Outdate(generation, earlier) => {
                 self.edit(generation, output, |generation| generation.outdated.extend(earlier))
             }
-            ShardOp::Date(id, dates) => {
-                self.edit(id, output, |generation| generation.dates.add(dates))
-            }
+            ShardOp::Date(id, dates, earlier) => self.edit(id, output, |generation| {
+                generation.dates.add(dates);
+                generation.outdated.extend(earlier);
+            }),
             ShardOp::Unread { reader, stands } => return Ok(self.unread(reader, stands, output)),
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);

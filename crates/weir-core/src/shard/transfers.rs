@@ -189,7 +189,7 @@ impl Shard {
             | ShardOp::Unrepeatable(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
-            | ShardOp::Date(generation, _)
+            | ShardOp::Date(generation, ..)
             | ShardOp::LoseInput(generation, _)
             | ShardOp::Touch(generation, _)
             | ShardOp::KeepTouch(generation, _)

@@ -19,21 +19,25 @@ impl<H: Host> Fs<H> {
     }
 
     /// Under `any_version`, keeps all that has been written so far from freeing `kept`, which is at `path`
-    /// or is about to be.
-    pub async fn date_name(&self, kept: GenId, path: &Name) -> Result<(), Refusal> {
-        if !self.dates_files() || self.pipeline().any_version_kept_until(path).is_none() {
+    /// or is about to be. With no path, it only does so for `earlier`, which were committed at the path that it is kept until.
+    pub async fn date_name(
+        &self,
+        kept: GenId,
+        path: Option<&Name>,
+        earlier: impl Future<Output = Vec<GenId>>,
+    ) -> Result<(), Refusal> {
+        let named_at = async {
+            match path.and_then(|path| self.pipeline().any_version_kept_until(path)) {
+                Some(_) => self.number(Request::Query(Query::NextTick)).await,
+                None => Ok(0),
+            }
+        };
+        let (named_at, earlier) = futures_util::future::join(named_at, earlier).await;
+        let dates = Dates { named_at: named_at?, ..Dates::default() };
+        if dates.is_unknown() && earlier.is_empty() {
             return Ok(());
         }
-        let named_at = self.number(Request::Query(Query::NextTick)).await?;
-        self.log_dates(kept, Dates { named_at, ..Dates::default() }).await
-    }
-
-    /// Keeps `earlier`, which were committed at the path that `kept` is kept until, from freeing it.
-    pub async fn outdate(&self, kept: GenId, earlier: Vec<GenId>) -> Result<(), Refusal> {
-        if earlier.is_empty() {
-            return Ok(());
-        }
-        self.call(Request::Shard(kept.shard(), ShardOp::Outdate(kept, earlier))).await.map(drop)
+        self.call(Request::Shard(kept.shard(), ShardOp::Date(kept, dates, earlier))).await.map(drop)
     }
 
     /// Comes before a commit. Any file may be renamed later to a path that others are kept until.
@@ -73,7 +77,9 @@ impl<H: Host> Fs<H> {
     }
 
     async fn log_dates(&self, file: GenId, dates: Dates) -> Result<(), Refusal> {
-        self.call(Request::Shard(file.shard(), ShardOp::Date(file, dates))).await.map(drop)
+        self.call(Request::Shard(file.shard(), ShardOp::Date(file, dates, Vec::new())))
+            .await
+            .map(drop)
     }
 
     /// Has `output` free these `inputs` once it is committed at the path that they are kept until.

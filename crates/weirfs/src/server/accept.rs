@@ -87,7 +87,7 @@ impl Server {
         let mut draft = Draft { node: self.node.clone(), dir, name, writer: Some(writer.clone()) };
         let copied = async {
             // Nobody could read it while it was failed, so no output so far was made from it.
-            self.node.date_name(writer.id(), path).await?;
+            self.node.date_name(writer.id(), Some(path), async { Vec::new() }).await?;
             copy_remains(&from, survivor.bytes, &writer).await
         };
         let copied = copied.await;

@@ -86,6 +86,11 @@ fn a_file_that_any_version_frees_logs_one_tick_and_that_for_its_commit() {
         { path = "cal/all", writer = "cal" },
     ]"#;
     let cluster = start_with(rules);
-    requests(&cluster, r#"open(f"raw/{n}", "w").write("x")"#);
-    assert_eq!(cluster.logs().matches("Root(Tick)").count(), 10);
+    cluster.task(1, "cal", "echo > cal/all").succeeds();
+    let asked = requests(&cluster, r#"open(f"raw/{n}", "w").write("x")"#);
+    assert!(
+        asked.starts_with("10 Commit, 10 Create, 20 Date, ") && !asked.contains("Outdate"),
+        "{asked}"
+    );
+    assert_eq!(cluster.logs().matches("Root(Tick)").count(), 11);
 }

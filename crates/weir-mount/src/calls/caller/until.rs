@@ -76,13 +76,10 @@ pub(super) async fn will_rename(
     }
     for (id, output, from, path) in files {
         let earlier = outdated(call, &path, Some(&from)).await?;
-        if !earlier.is_empty() {
-            let logged = call.logged(&to.path, node.outdate(id, earlier)).await?;
-            logged.map_err(|refusal| Why::from(refusal).at(&to.path))?;
-        }
         let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
-        if awaited(&path) != awaited(&from) {
-            let dated = call.logged(&to.path, node.date_name(id, &path)).await?;
+        let named = Some(&path).filter(|_| awaited(&path) != awaited(&from));
+        if named.is_some() || !earlier.is_empty() {
+            let dated = call.logged(&to.path, node.date_name(id, named, async { earlier })).await?;
             dated.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }
         let Some((signature, inode)) = output else { continue };

@@ -233,12 +233,6 @@ pub(crate) async fn start(
         if !shares {
             Box::pin(name_locks::taken(call, place)).await?;
         }
-        let dated = async {
-            if let Some(original) = original {
-                node.date_copy(hold.growing().id, original).await?;
-            }
-            node.date_name(hold.growing().id, path).await
-        };
         let outdated = async {
             let mut outdated = match (outdated, node.pipeline().any_version_kept_until(path)) {
                 (None, Some(awaited)) => node.committed_versions(&awaited[..].into()).await,
@@ -246,12 +240,15 @@ pub(crate) async fn start(
             };
             outdated.retain(|id| !inherited.contains(id));
             outdated.extend(inherited);
-            node.outdate(hold.growing().id, outdated).await
+            outdated
         };
-        // Side by side, they share their writes to the log.
-        let both = Box::pin(futures_util::future::join(dated, outdated));
-        let (dated, outdated) = call.logged(path, both).await?;
-        dated.and(outdated).map_err(|refusal| Why::from(refusal).at(path))
+        let dated = async {
+            if let Some(original) = original {
+                node.date_copy(hold.growing().id, original).await?;
+            }
+            node.date_name(hold.growing().id, Some(path), outdated).await
+        };
+        call.logged(path, Box::pin(dated)).await?.map_err(|refusal| Why::from(refusal).at(path))
     };
     if let Err(error) = noted.await {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));
