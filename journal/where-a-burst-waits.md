@@ -42,7 +42,7 @@ It waits for the core's mutex for under 1 ms in most spans of 20 ms, and for 4 a
 
 | Change | Its own gain |
 |---|---|
-| A generation's last fields are not encoded while they have their defaults. A growing one has 7 of 30 | Not measured apart on machines. In one simulated night, the median end-of-file fell from 136 to 117 ms, which is near the noise |
+| A generation's last fields are not encoded while they have their defaults. A growing one has at most 7 of 30 | Not measured apart on machines. In one simulated night of four scans, their median end-of-files fell from 136 to 112 ms on average, which is near the noise |
 | The raw files' leader watches only the committed outputs, and that view waits out a burst. It used to take the whole view, which both leaders then applied and one searched every 10 ms | That had been about a quarter of the calibrated files' leader's time, and a third of the other's, in a simulated profile |
 | A listener is sent only the names that it adds | Its answers no longer grow with the square of its names. A test counts the bytes |
 | Names that are wanted within a round trip share a request | A leader had met 1,000 and more of those in a burst. A test counts them. It did not run on machines |
@@ -80,11 +80,12 @@ They did, but the firing came no sooner. Each slice sends a notice to most liste
 ## Files under `any_version`
 
 A test that writes 20,000 such files took 14 ms for each. The cause was no timer. Each create waited for four writes to the log and one quorum read in a row: the create, a tick, its date, a sync, and the outputs that it outdates.
-A name's date need only lie above all earlier ticks and no higher than any later one, so it is now a quorum read of the root group's clock. The two chains also run side by side. That leaves two writes and one read in a row.
+A name's date need only lie above all earlier ticks and no higher than any later one, so it is now a quorum read of the root group's clock, beside the sync.
+Sending the date and the outdated outputs side by side gained nothing: they missed each other's entry, and the test still took 14 ms a file on a far busier machine. They are now one change. That leaves two writes and one read in a row.
 
 ## What stands in the way
 
-1. **One directory has one leader.** At 40 to 100 µs, 1,600 commits cannot pass two leaders in 0.15 s. Either a directory's names are spread over several logs, with one that counts, or a commit needs a record far smaller than a whole entry, which is now encoded four times and decoded two or three.
+1. **One directory has one leader.** At 40 to 100 µs, 1,600 commits cannot pass two leaders in 0.15 s. Either a directory's names are spread over several logs, with one that counts, or a commit needs a record far smaller than a whole entry, which is now encoded about four times and decoded two or three.
 2. Leaders lie on any machine. One with a single core and 16 busy tasks took two or three times as long as the best.
 3. The firing waits for the slowest of 1,664 chains. In one scan the last commit came 0.15 s after 99% of them, because its question about disks had waited for a slow machine.
 4. Each rank asks the catalog about each of its inputs before it frees them, which is 1,664 quorum reads a scan. That delays the freeing, and not the plane.
@@ -94,3 +95,14 @@ Both clusters together took 114 core-hours.
 ## The simulator
 
 `weir-measure burst` plays this night. With `--core-percent` it charges each node the processor time that its core really takes, with encoding and decoding, so such a run is not repeatable.
+We ran it with `--message-us 60 --core-percent 150`, on a machine so busy that its cores were about as slow as the cluster's. Those two costs were chosen to fit the 260 machines. The builds ran side by side, with one seed. A cell has the range of the scans' medians, in ms.
+
+| | Close to end-of-file | Last close to the listing | `mkdir` and create |
+|---|---|---|---|
+| 260 machines, before | 95 to 187 | 0.28 to 0.55 s from the scan's end | 183 to 483 |
+| 260 simulated, before; after | 120 to 146; 78 to 127 | 221 to 344; 162 to 275 | 187 to 456; 176 to 362 |
+| [500 machines](full-size-0.12.0.md), before | 140 to 230 | 360 to 570 | 300 to 370 |
+| 500 simulated, before; after | 86 to 116; 84 to 95 | 254 to 265; 194 to 240 | 225 to 325; 163 to 281 |
+| 2,000 simulated, 6,400 chunks, two scans: before; after | 579 to 675; 319 to 1,210 | 3,260 and 10,990; 980 and 1,210 | 744 to 1,050; 733 to 1,080 |
+
+So at 500 it is too quick by a factor of 1.2 to 2. It has no slow machines, and no programs that compete for the cores. At 2,000 nodes the goal of 0.25 s is missed by at least a factor of four, and a few creates and planes took 2 to 3 s, for a cause that was not traced.
