@@ -137,7 +137,13 @@ impl Run<'_> {
             }
             Duty::Commit if !self.sealed.is_empty() || self.has_ranks => {
                 let left = if self.sealed.is_empty() { self.growing.len() } else { 0 };
-                let mut failure = self.commit_files(left).await.err();
+                let mut failure = None;
+                // As when all the holders of its sealed outputs have gone for good. Had a rank committed, the match would be given up.
+                if !self.sealed.is_empty() && !self.has_ranks && self.roll(8) == 0 {
+                    self.fail_files().await;
+                    failure = Some(Refusal::NotFound);
+                }
+                failure = failure.or(self.commit_files(left).await.err());
                 if self.has_ranks {
                     failure =
                         failure.or(fs.await_ranks(task, task, Milestone::Committed).await.err());
