@@ -40,3 +40,27 @@ fn a_first_attempt_asks_for_no_leftovers_and_syncs_each_directory_once() {
     assert_eq!(["StartTask", "EndTask", "Committed"].map(each), [1; 3], "{counts:?}");
     assert!(each("Sync") <= 5 + 1, "{counts:?}");
 }
+
+#[test]
+fn attempts_share_a_process_until_one_fails_or_leaves_a_daemon() {
+    let cluster = start("");
+    let line = r#"note runners $PPID; case $(wc -l < $NOTES/runners) in
+        3) exit 1;;
+        5) cp /bin/bash $NOTES/lingerer; export -f await note
+           (cd /; exec $NOTES/lingerer -c 'note begun x; await go' > /dev/null 2>&1) & await begun;;
+    esac"#;
+    let mut command = work(&cluster, 1, "cal", RAW, 1);
+    command.env("WEIR_DAEMONS", "lingerer");
+    command.args(["bash", "-ec", &format!("{PRELUDE}{line}"), "-", "{}", "{1}", "{2}"]);
+    let worker = cluster.spawn(command);
+    ingest(&cluster, 0, "1/{1..30}");
+    finish(&cluster, "ingest");
+    let runners = await_notes(&cluster, "runners", 31);
+    release(&cluster, "go");
+    exits(worker, 0);
+    for last in [2, 4] {
+        assert!(!runners[last + 1..].contains(&runners[last]), "{runners:?}");
+    }
+    // A claim may come before the last attempt's process is free, so two or more take turns.
+    assert!(std::collections::BTreeSet::from_iter(&runners).len() < runners.len(), "{runners:?}");
+}
