@@ -12,8 +12,20 @@ The server carries the duties out in mount `commands/run.rs` and `commands/endin
 | A unit test walks every way through it, with any duty failing | Nothing is freed before a logged success that stands, and a failure is logged only after the task is shut and undone |
 | `weir-sim lives`, 200 seeds in the tests | The real root group, shards, fences and marks, with crashes, pauses, lost messages, repeats and moves. An input is freed only while both outputs of one run are committed, and is freed in the end |
 
-The simulator shares the order with the server, but not the mount's work in each duty, for which it has a stand-in. It found no bug. Five freeing bugs are listed in `crates/weir-sim/plant-bugs`.
-**They have not been run,** so it is not yet shown that the simulator would find them. They are new plants, not bugs from `bugs/`.
+The simulator shares the order with the server, but not the mount's work in each duty, for which it has a stand-in. It has found no new bug. `crates/weir-sim/plant-bugs lives` puts five fixed ones back.
+For this table all were compiled into one build, each behind a switch.
+
+| Bug | What is taken out | Seeds that find it |
+|---|---|---|
+| [A success outlived its output](bugs/succeeded-task-loses-its-file.md) | Provisional successes | 200 of 200 |
+| [A finished match ran again](bugs/finished-match-runs-again-on-freed-input.md) | The look for freed inputs | 200 of 200 |
+| [Sealed outputs failed after a freeing](bugs/down-frees-inputs-of-sealed-outputs.md) | The wait for their commits | 96 of 200, of which 92 only as a hang |
+| [A failed repeat still freed](bugs/failed-repeat-still-frees-its-input.md) | Taking back the earlier reads | 77 of 200 |
+| The same | The repeat's wait for those reads to arrive | 4 of 200 |
+| [An older attempt overwrote its repeat](bugs/older-attempt-overwrites-its-repeat.md) | The wait for the fence | 26 of 200 |
+
+The simulator had to grow for two of them. The fourth needs a second reader. The third was missed at first, since no single fault fails a sealed output, so one attempt in eight now fails its own.
+Bugs in the mount's own duties, which are most of the freeing bugs, cannot be put back here.
 
 | Option | Why not |
 |---|---|
@@ -38,7 +50,4 @@ That change removes three of the syncs, which makes 13, or 16 by the review's wa
 
 The cost is that an attempt's first look at those directories comes just before its command, and not when the command gets there. It still sees all that happened before it started.
 
-## Not done
-
-The root group still takes four entries for each attempt beside the match's first report, and a fifth under `"until-read"`. A start is not logged with its claim, the worker still executes `weir run`, and the queues are not sharded.
-To log a start with its claim, the root group must make the task's id and know its command line. A paused worker's claim would then be a running task, which must be fenced before it is given to another.
+[What an attempt costs](what-an-attempt-costs.md) goes on from here.
