@@ -19,7 +19,7 @@ This is the CPU for one chunk, from ingest to image, by `perf` on eight cores of
 |---|---|
 | The root group keeps each worker's load, and looks only at claims that have changed | A pass over all claims for each entry |
 | A worker keeps *runners*, each a `weir run` that runs one attempt after another | Starting that program, reading the cluster's file and connecting, for each attempt |
-| An attempt looks at its match and its output while its start is being logged | One round trip in series. Looks at one directory from one node already shared a request |
+| An attempt looks at its match and its output together | Its command's first look at the output's folder. Looks at one directory from one node already shared a request |
 | A new scout takes the newest folders first, and reports as it goes | The wait for its whole survey before any new match runs |
 
 A runner is not used again after a failure, or if its attempt has left a daemon, which would be taken for a part of the next.
@@ -29,7 +29,8 @@ A runner is not used again after a failure, or if its attempt has left a daemon,
 | Option | Why not |
 |---|---|
 | The worker forks each command itself | The server knows a task's programs by their ancestor, and a task's orphans need a process of its own to adopt them. A runner is that process, and costs one fork |
-| Log a start with its claim | A claim that is sent to a dead or silent node would then be a running task. It would use up an attempt, and need a fence before another worker could have it. The overlap above leaves as many round trips in series, though one more entry |
+| Log a start with its claim | A claim that is sent to a dead or silent node would then be a running task. It would use up an attempt, and need a fence before another worker could have it. |
+| Look at the match while the start is being logged | Commit 2f3ab060 did, for first attempts, and it lost data. After `weir reset`, a repeat passes for a first attempt, and its start waits until the earlier success has freed its input. The look was older than that, so the command ran, and cleared its output. Independent testing found it, and it was in no release |
 | Shard the queues | The root group would still decide each success, since steps, fences and freeing are its. To decide in the output's shard needs a state of doubt in the root group for each lost, moved or repeated attempt. It would save one round trip between a close and its commit |
 
-So the root group still takes a start, an end and a report of the commits for each attempt, and one more entry under `"until-read"`. Neither of the last two options was simulated, and what they would give on 500 machines is not known.
+So the root group still takes a start, an end and a report of the commits for each attempt, and one more entry under `"until-read"`. Neither a start with its claim nor sharded queues were simulated, and what they would give on 500 machines is not known.

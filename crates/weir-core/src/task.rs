@@ -335,15 +335,6 @@ fn variables(words: &str) -> impl Iterator<Item = (&str, &str)> + Clone {
 }
 
 impl Started {
-    /// Whether nothing that an earlier task has done or left can concern it.
-    pub fn follows_nothing(&self) -> bool {
-        self.is_first
-            && !self.has_run_before()
-            && !self.has_side_inputs
-            && self.earlier.is_empty()
-            && self.lost.is_none()
-    }
-
     /// Whether it may repeat a task, whatever became of that.
     pub fn has_run_before(&self) -> bool {
         self.is_repeat || self.had_success || self.is_retry && !self.is_new_id

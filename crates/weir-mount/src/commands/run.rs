@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::OptionFuture;
-use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::{DirId, Launch, Name, Refusal, Started};
+use weir_core::{Launch, Name, Refusal, Started};
 use weir_fs::Identity;
 use weir_node::scout::{Fresh, Look, look_at_id, look_at_match, look_at_share};
 use weir_tasks::{Breed, Duty, Life, Upshot};
@@ -20,15 +18,11 @@ use crate::fs::Fs;
 use crate::tasks::run::Run;
 use crate::tasks::task::{TaskReport, TaskState};
 
-/// With the directories that it has brought up to date.
-type FirstLook = AbortOnDropHandle<(Look, Vec<DirId>)>;
-
 /// A running `weir run`.
 pub struct Task {
     parts: Arc<Parts>,
     life: Life,
     _fence: AbortOnDropHandle<()>,
-    first_look: Mutex<Option<FirstLook>>,
     pub started: Started,
 }
 
@@ -40,18 +34,7 @@ impl Task {
         pid: u32,
     ) -> Result<Self, Refusal> {
         let step = Arc::<str>::from(step);
-        // A first attempt has no earlier run to wait for, so its look shares the round trip of its start.
-        let is_whole_match =
-            |id: &Name| launch.claim.is_some() && weir_core::Part::parse(id).is_none();
-        let first_look = launch.id.clone().filter(is_whole_match).map(|path| {
-            let (node, step) = (fs.node.clone(), step.clone());
-            AbortOnDropHandle::new(fs.runtime.spawn(async move {
-                let fresh = Fresh::new(&node, false);
-                (look_at_match(&fresh, &step, &path).await, Vec::from_iter(fresh.into_synced()))
-            }))
-        });
         let (id, started) = fs.node.start_task(&step, &launch).await?;
-        let first_look = first_look.filter(|_| started.follows_nothing()).into();
         let run = Arc::new(Run::new(&fs.node, &fs.scan_news, id, step.clone(), &launch, &started));
         let state = TaskState::new(
             Some(run.clone()),
@@ -75,7 +58,7 @@ impl Task {
         });
         let parts = Arc::new(Parts { fs, pid, tag, state, run, is_logged, printed, feeding });
         let _fence = AbortOnDropHandle::new(parts.fs.runtime.spawn(fence::obey(parts.clone())));
-        let mut task = Self { parts, life, _fence, first_look, started };
+        let mut task = Self { parts, life, _fence, started };
         while let Some(duty) = task.life.duty().filter(|&it| it != Duty::Run) {
             let prepared = task.parts.while_member(Box::pin(task.prepare(duty, &launch))).await;
             let Some((upshot, refusal)) = prepared? else {
@@ -165,11 +148,6 @@ impl Task {
         let Parts { fs, state, run, .. } = &*self.parts;
         let (fresh, round) =
             (Fresh::new(&fs.node, self.started.has_side_inputs), state.views.round());
-        let first = self.first_look.lock().take();
-        if let Some(Ok((look, synced))) = OptionFuture::from(first).await {
-            synced.into_iter().for_each(|dir| state.views.note_synced(dir, round));
-            return look;
-        }
         let look = match run.share.get() {
             Some(share) => look_at_share(&fresh, &run.step, share).await,
             None => look_at_match(&fresh, &run.step, path).await,
