@@ -81,7 +81,7 @@ They did, but the firing came no sooner. Each slice sends a notice to most liste
 
 A test that writes 20,000 such files took 14 ms for each. The cause was no timer. Each create waited for four writes to the log and one quorum read in a row: the create, a tick, its date, a sync, and the outputs that it outdates.
 A name's date need only lie above all earlier ticks and no higher than any later one, so it is now a quorum read of the root group's clock, beside the sync.
-Sending the date and the outdated outputs side by side gained nothing: they missed each other's entry, and the test still took 14 ms a file on a far busier machine. They are now one change. That leaves two writes and one read in a row.
+Sending the date and the outdated outputs side by side gained nothing: they missed each other's entry, and the test still took 14 ms a file on a far busier machine. They are now one change. That leaves two writes and one read in a row. The test then took under 240 s, where it had taken 290, in one run on a busy machine. The rest is those two writes, and three more for each commit.
 
 ## What stands in the way
 
