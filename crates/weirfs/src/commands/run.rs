@@ -259,6 +259,7 @@ fn run_task(
     let input_position = setting::position_in_callers_list();
     server.may_wait_long =
         launch.id.as_ref().is_some_and(|it| weir_core::Part::parse(it).is_some());
+    let unwarned = server.may_wait_long.then(crate::task::supervise::Unwarned::begin);
     let begun = server.begin(Begin {
         step: args.step.clone(),
         launch,
@@ -267,6 +268,7 @@ fn run_task(
         joins: *joins,
         comes_back: false,
     })?;
+    drop(unwarned);
     server.asks_if_fed = begun.asks_if_fed;
     if begun.rings != weir_preload::ring::LEND && !args.no_preload {
         eprintln!("weir: node {} runs another release, so small calls will be slower", node.name);

@@ -170,7 +170,11 @@ impl Row {
                 Some(format!("{} {} {}", text::span(*lasted), wanted.words(), paths::show(path)))
             }
             (None, None) => {
-                (self.state() == "waiting").then(|| "for its start or end to be logged".into())
+                let is_part =
+                    self.id.as_ref().is_some_and(|it| weir_core::Part::parse(it).is_some());
+                let members = if is_part { "for its directory to fire, or " } else { "" };
+                (self.state() == "waiting")
+                    .then(|| format!("{members}for its start or end to be logged"))
             }
         };
         let cells = [

@@ -44,6 +44,24 @@ pub fn passed_on() -> impl Iterator<Item = i32> {
     named.chain(libc::SIGRTMIN()..=libc::SIGRTMAX()).filter(|&it| !is_ignored(it))
 }
 
+/// Ignores the signals that only warn a command, until it is dropped. There is no command to pass them to yet.
+pub struct Unwarned(Vec<(i32, libc::sighandler_t)>);
+
+impl Unwarned {
+    pub fn begin() -> Self {
+        let warnings = passed_on().filter(|it| !TERMINATING.contains(it));
+        // SAFETY: no handler is installed.
+        Self(warnings.map(|it| (it, unsafe { libc::signal(it, libc::SIG_IGN) })).collect())
+    }
+}
+
+impl Drop for Unwarned {
+    fn drop(&mut self) {
+        // SAFETY: each gets back what it had.
+        self.0.iter().for_each(|&(it, before)| _ = unsafe { libc::signal(it, before) });
+    }
+}
+
 pub struct Supervised {
     pub command: Ending,
     /// The first terminating signal that reached the task through this process.

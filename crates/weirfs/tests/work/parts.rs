@@ -182,6 +182,25 @@ fn a_lost_nodes_parts_run_elsewhere_whether_they_were_running_or_waiting() {
 }
 
 #[test]
+fn a_schedulers_warning_costs_a_waiting_part_nothing() {
+    let cluster = Cluster::start(WEIR, &format!("steps.image.attempts = 1\n{}", rules(SIX)));
+    let worker = imager(&cluster, 1, 2, "");
+    write(&cluster, 0, "a b c");
+    await_count(&cluster, "running", 2);
+    wait_until("both to be listed", || {
+        cluster.weir(&["tasks"]).succeeds().matches("for its directory to fire").count() == 2
+    });
+    // The worker would pass it on in its own time, perhaps to a command.
+    let children = format!("/proc/{0}/task/{0}/children", worker.pid());
+    for runner in std::fs::read_to_string(children).unwrap().split_whitespace() {
+        assert!(weir_testkit::signal(runner.parse().unwrap(), Signal::USR1));
+    }
+    write(&cluster, 0, "d e f");
+    end(&cluster, [worker], 0);
+    assert_imaged(&cluster, 2, "a b c d e f");
+}
+
+#[test]
 fn a_worker_that_is_stopped_leaves_no_part_waiting() {
     let cluster = Cluster::start(WEIR, &rules(SIX));
     let stopped = imager(&cluster, 1, 2, "");
