@@ -198,3 +198,26 @@ fn a_match_that_is_restored_after_an_attempt_on_its_rewrite_is_given_up() {
     finish(&cluster, "ingest");
     assert!(exits(worker, 1).contains("gave up raw/1/a.vis"));
 }
+
+/// Each match is run again as soon as its attempt has ended, while that is freeing its input.
+#[test]
+fn a_reset_under_running_attempts_leaves_each_match_its_output() {
+    let rules =
+        "files = [{ path = 'raw/*', writer = 'ingest', readers = ['cal'], keep = 'until-read' },
+        { path = 'cal/*', writer = 'cal' }]";
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), rules);
+    cluster
+        .task(0, "ingest", "mkdir raw cal; for n in {1..8}; do echo $n >raw/$n; done")
+        .succeeds();
+    let line = r#"rm -f "$1"; cp "$0" "$1"; echo >>"$SCRATCH/runs"; until [ -e "$SCRATCH/go" ]; do sleep 0.02; done"#;
+    let work = ["work", "--node", "n2", "--step", "cal", "--each", "raw/*", "--slots", "8", "--"];
+    let worker =
+        cluster.spawn_weir(&[&work[..], &["sh", "-ec", line, "{}", "{mount}/cal/{1}"]].concat());
+    let runs = || std::fs::read(cluster.scratch().join("runs")).map_or(0, |it| it.len());
+    weir_testkit::wait_until("the attempts", || runs() == 8);
+    cluster.weir(&["reset", "cal"]).succeeds();
+    std::fs::write(cluster.scratch().join("go"), "").unwrap();
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    worker.wait();
+    assert_eq!(cluster.task(2, "look", "cat cal/* | xargs").succeeds(), "1 2 3 4 5 6 7 8\n");
+}
