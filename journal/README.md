@@ -44,6 +44,12 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [What a node hears](what-a-node-hears.md) |  |
 | [A fence that needs no answer](a-fence-without-an-answer.md) |  |
 | [Moving slow work](moving-slow-work.md) |  |
+| [Where a burst waits](where-a-burst-waits.md) | Applying in slices: 17bc6f4e |
+| [What an attempt costs](what-an-attempt-costs.md) | A look during the start: 2f3ab060 |
+| [Parts](parts.md) |  |
+| [Ranks as one task](ranks-as-one-task.md) |  |
+| [A store is one file](a-store-is-one-file.md) |  |
+| [A server that comes back](a-server-that-comes-back.md) |  |
 
 ## Bytes
 
@@ -78,6 +84,10 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [A budget for each byte](a-budget-for-each-byte.md) | Unbuffered rustls: cbea66e, and its 0.24: bf2f9af. Batched writes: 757760e |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
 | [Programs that seek](programs-that-seek.md) |  |
+| [Rings beside threads](rings-beside-threads.md) | Large buffers: 84f244c1 |
+| [Reading from a file's own shared memory](windows.md) |  |
+| [Feeding a cache from the second copy](feeding-a-cache-from-the-second.md) |  |
+| [Ranks that read a slice of every file](slices.md) |  |
 | [The floor of FUSE](the-floor-of-fuse.md) |  |
 | [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
 | [A library that does no harm](good-neighbour.md) |  |
@@ -145,6 +155,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Dependencies are declared](declared-dependencies.md) |  |
 | [One order for a task's life, and cheaper attempts](a-tasks-life.md) |  |
 | [Freeing only on evidence](freeing-on-evidence.md) |  |
+| [The table of scans](the-table-of-scans.md) |  |
+| [Reading what a failed job has left](diagnostic-files.md) |  |
 
 ## Evidence
 
@@ -179,3 +191,5 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [An observatory's night as the benchmark](a-night-as-the-benchmark.md) |  |
 | [Where the time goes at full size: 0.11.0](full-size-0.11.0.md) |  |
 | [Where the time goes at full size: 0.12.0](full-size-0.12.0.md) |  |
+| [Where the time goes at full size: parts](full-size-parts.md) |  |
+| [The cost of a byte in 0.12.0](timing-bytes-0.12.0.md) |  |

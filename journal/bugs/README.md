@@ -98,7 +98,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [apply-leaves-waiters-hanging](apply-leaves-waiters-hanging.md) | Waits kept the rules that they began under |  |
-| [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) **(open)** | A cancelled Slurm job saved half a result |  |
+| [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) | A cancelled Slurm job saved half a result |  |
 | [circle-through-after-never-ends](circle-through-after-never-ends.md) | A circle through `after` never ended |  |
 | [failed-repeat-keeps-success](failed-repeat-keeps-success.md) | A repeat without `--task` was not recognised | `resumed-task-counts-twice` |
 | [header-peek-frees-an-input](header-peek-frees-an-input.md) | A buffered look at a header freed a file |  |
@@ -268,7 +268,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
 | [astropy-reads-a-whole-image-and-it-is-never-freed](astropy-reads-a-whole-image-and-it-is-never-freed.md) | An image that was read through a mapping was never freed |  |
 | [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
-| [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) **(open)** | A host that had missed new rules brought the old ones back |  |
+| [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) | A host that had missed new rules brought the old ones back |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
 | [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
@@ -599,13 +599,13 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [barred-process-unmounts-a-disk-in-the-mount](barred-process-unmounts-a-disk-in-the-mount.md) | A barred process's look takes a folder from others | `barred-process-breaks-anothers-getcwd` |
 | [cached-overflow-file-is-lost-to-its-handle](cached-overflow-file-is-lost-to-its-handle.md) | A handle lost a deleted file of the overflow if its node had cached that | `reopened-overflow-file-is-lost-to-its-handle` |
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
-| [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
+| [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
 | [capio-permanent-folder-is-not-saved](capio-permanent-folder-is-not-saved.md) **(open)** | A CAPIO-CL `permanent` folder is not saved, and the wait gives 0 | `permanent-file-makes-its-folder-an-input` |
 | [capio-permanent-store-mixes-two-nights](capio-permanent-store-mixes-two-nights.md) **(open)** | A CAPIO-CL `permanent` store's copy mixes two nights |  |
-| [capio-file-of-two-modules-ends-early](capio-file-of-two-modules-ends-early.md) **(open)** | A CAPIO-CL file of two modules ends when the first has |  |
-| [capio-reader-of-a-store-is-told-its-files-are-missing](capio-reader-of-a-store-is-told-its-files-are-missing.md) **(open)** | A CAPIO-CL reader of a folder is told that its files are missing |  |
-| [capio-subfolder-of-another-module-is-listed-short](capio-subfolder-of-another-module-is-listed-short.md) **(open)** | A CAPIO-CL subfolder that another module fills is listed short |  |
+| [capio-file-of-two-modules-ends-early](capio-file-of-two-modules-ends-early.md) | A CAPIO-CL file of two modules ends when the first has |  |
+| [capio-reader-of-a-store-is-told-its-files-are-missing](capio-reader-of-a-store-is-told-its-files-are-missing.md) | A CAPIO-CL reader of a folder is told that its files are missing |  |
+| [capio-subfolder-of-another-module-is-listed-short](capio-subfolder-of-another-module-is-listed-short.md) | A CAPIO-CL subfolder that another module fills is listed short |  |
 | [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result | `idle-chmod-after-a-restore-confirms-a-mixed-store`, `rename-after-a-restore-destroys-a-newer-result`, `sed-after-a-restore-destroys-a-newer-result` |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
@@ -629,7 +629,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [descriptor-in-a-socket-commits-half](descriptor-in-a-socket-commits-half.md) **(open)** | A descriptor that dies in a socket commits half a file |  |
 | [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) | `/dev/stdin` of a sized stream gives `EIO` |  |
 | [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed | `failed-tasks-links-in-a-draft-folder-fire-it` |
-| [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) **(open)** | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
+| [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
 | [discard-after-accept-blocks-itself](discard-after-accept-blocks-itself.md) | A discard after `weir accept` waited for itself |  |
 | [discard-after-down-skips-its-checks](discard-after-down-skips-its-checks.md) | A discard after a plain stop skipped its checks |  |
 | [discard-deletes-its-scripts-own-results](discard-deletes-its-scripts-own-results.md) | A discard deleted the results of its own script |  |
@@ -643,7 +643,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |
 | [emptied-directory-stays-fired-next-night](emptied-directory-stays-fired-next-night.md) | An emptied directory stayed fired for the next night |  |
 | [emptying-an-empty-file-keeps-its-time](emptying-an-empty-file-keeps-its-time.md) | Emptying an empty file did not renew its time |  |
-| [exit-directory-waits-for-its-own-reader](exit-directory-waits-for-its-own-reader.md) **(open)** | An `"exit"` directory waits for its own reader | `job-log-holds-an-exit-directory` |
+| [exit-directory-waits-for-its-own-reader](exit-directory-waits-for-its-own-reader.md) | An `"exit"` directory waits for its own reader | `job-log-holds-an-exit-directory` |
 | [failed-reader-locks-everyone-out-of-a-database](failed-reader-locks-everyone-out-of-a-database.md) **(open)** | A failed reader locks everyone out of a database |  |
 | [failed-repeat-still-frees-its-input](failed-repeat-still-frees-its-input.md) | A success that a failed repeat had replaced still freed its input | `failed-rerun-after-a-reset-still-frees-its-input`, `same-command-takes-back-other-runs-reads` |
 | [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) | A failed task's FIFO counts as a flag |  |
@@ -664,7 +664,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [just-closed-file-is-lost-by-three-more-routes](just-closed-file-is-lost-by-three-more-routes.md) **(open)** | A file that had just been closed was lost by three more routes |  |
 | [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file`, `read-write-lock-shows-half-a-stores-file`, `lock-shows-half-by-two-more-routes` |
-| [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) **(open)** | Anybody's look fired a directory on half of its members |  |
+| [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) | Anybody's look fired a directory on half of its members |  |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
 | [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |
@@ -675,21 +675,21 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [incomplete-file-in-a-folders-place-has-no-note](incomplete-file-in-a-folders-place-has-no-note.md) | An incomplete file that took a folder's place was saved with no note |  |
 | [swapped-stores-stop-the-saver-for-good](swapped-stores-stop-the-saver-for-good.md) | Swapped stores with a freed chunk and a link stopped the saver for good |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
-| [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
+| [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
-| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) **(open)** | A wait that names the top of the mount passes over failed files | `wait-saved-for-the-mount-waits-for-inputs` |
+| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) | A wait that names the top of the mount passes over failed files | `wait-saved-for-the-mount-waits-for-inputs` |
 | [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) **(open)** | A forced salvage mixed two versions of a folder |  |
 | [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
 | [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
-| [salvage-to-standard-output-drops-the-mark](salvage-to-standard-output-drops-the-mark.md) **(open)** | A salvage to standard output drops a mark |  |
+| [salvage-to-standard-output-drops-the-mark](salvage-to-standard-output-drops-the-mark.md) | A salvage to standard output drops a mark |  |
 | [sibling-passes-for-a-failed-tasks-retry](sibling-passes-for-a-failed-tasks-retry.md) **(open)** | Another task passes for a failed task's retry, and its half store is confirmed |  |
-| [upgraded-retries-line-drops-its-output](upgraded-retries-line-drops-its-output.md) **(open)** | The line for a task that failed before an upgrade drops its output |  |
+| [upgraded-retries-line-drops-its-output](upgraded-retries-line-drops-its-output.md) | The line for a task that failed before an upgrade drops its output |  |
 | [wait-above-a-failed-tasks-store-gives-0](wait-above-a-failed-tasks-store-gives-0.md) **(open)** | A wait above a failed task's folder gives 0 |  |
 | [wait-beside-weir-rm-guts-a-saved-store](wait-beside-weir-rm-guts-a-saved-store.md) **(open)** | A wait beside `weir rm -r` guts a saved store |  |
 | [wait-saved-confirms-a-removed-half-store](wait-saved-confirms-a-removed-half-store.md) **(open)** | `weir wait --saved` confirms a half store once that is removed |  |
 | [weir-rm-of-a-subfolder-still-saves-its-files](weir-rm-of-a-subfolder-still-saves-its-files.md) **(open)** | A subfolder that `weir rm -r` removes is still saved in its store's copy |  |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
-| [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
+| [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
 | [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros | `link-above-a-fired-scan-hangs-its-listing`, `side-file-makes-a-staged-folder-an-input`, `store-to-come-behind-a-link-is-missing` |
 | [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
@@ -741,7 +741,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [mpirun-in-a-script-leaves-its-step](mpirun-in-a-script-leaves-its-step.md) **(open)** | `mpirun` in a task's script left the step | `mpirun-in-a-script-lists-half-a-scan` |
 | [nohup-does-not-keep-a-server](nohup-does-not-keep-a-server.md) | `nohup` did not keep a server |  |
 | [old-log-takes-over-by-itself](old-log-takes-over-by-itself.md) | A log that had missed a change of voters took over with no accepted loss | `old-log-takes-over-without-an-accepted-loss` |
-| [old-output-passes-for-a-later-one](old-output-passes-for-a-later-one.md) **(open)** | An old output passed for a later one under `any_version` | `old-image-moved-back-frees-new-raw-data`, `refused-move-frees-new-raw-data`, `accept-frees-a-file-older-than-its-keep-rule` |
+| [old-output-passes-for-a-later-one](old-output-passes-for-a-later-one.md) | An old output passed for a later one under `any_version` | `old-image-moved-back-frees-new-raw-data`, `refused-move-frees-new-raw-data`, `accept-frees-a-file-older-than-its-keep-rule` |
 | [one-host-gets-both-growing-copies](one-host-gets-both-growing-copies.md) | Both copies of a growing file went to one host | `one-host-gets-both-copies` |
 | [one-more-task-reopens-a-step-for-good](one-more-task-reopens-a-step-for-good.md) **(open)** | One more task reopens a step for good |  |
 | [one-slot-runs-ten-imagers](one-slot-runs-ten-imagers.md) | Attempts that never list their scan take no slot |  |
@@ -749,7 +749,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [open-inputs-outgrow-memory](open-inputs-outgrow-memory.md) **(open)** | Open inputs, tasks and the scout's folders are not counted as memory | `running-tasks-outgrow-memory`, `scout-outgrows-memory` |
 | [open-overflow-files-stop-a-node](open-overflow-files-stop-a-node.md) | Thousands of open files of the overflow stopped a server | `full-overflow-hangs-its-readers` |
 | [output-frees-what-came-after-it](output-frees-what-came-after-it.md) | An output freed bytes that were written after it | `output-frees-bytes-written-after-it`, `closed-output-frees-a-later-version`, `committed-draft-moved-into-place-frees-nothing`, `link-or-touch-redates-a-closed-output`, `second-open-of-a-stream-keeps-it-for-good` |
-| [outsiders-temporary-name-fires-a-directory](outsiders-temporary-name-fires-a-directory.md) **(open)** | Outside `weir run`, a temporary name fires a directory | `temporary-name-fires-a-directory` |
+| [outsiders-temporary-name-fires-a-directory](outsiders-temporary-name-fires-a-directory.md) | Outside `weir run`, a temporary name fires a directory | `temporary-name-fires-a-directory` |
 | [overflow-flag-makes-folders-too-early](overflow-flag-makes-folders-too-early.md) | `--overflow` made its folder before anything was checked | `overflow-flag-opens-the-clusters-folder`, `overflow-may-lie-in-the-mount-by-a-link` |
 | [overflow-lets-a-server-outgrow-its-memory](overflow-lets-a-server-outgrow-its-memory.md) **(open)** | With an overflow, a server outgrows its memory |  |
 | [paused-gateway-stops-its-neighbours-tasks](paused-gateway-stops-its-neighbours-tasks.md) | A paused gateway stops its neighbours' tasks |  |
@@ -769,9 +769,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-mapped-page-fails-no-task](refused-mapped-page-fails-no-task.md) | A mapped page that was refused failed no task |  |
 | [refused-mv-takes-the-file-away](refused-mv-takes-the-file-away.md) | A `mv` that got `ENOSPC` had already taken the old name away | `folder-mv-locks-a-full-node` |
 | [refused-result-frees-its-inputs](refused-result-frees-its-inputs.md) | A reader whose result was refused gave 0, and freed its inputs | `refused-result-gives-0-and-frees-its-inputs` |
-| [killed-loops-rows-are-lost](killed-loops-rows-are-lost.md) **(open)** | A killed loop's rows were lost by four routes | `retries-omit-a-killed-loops-later-rows`, `held-input-is-freed-under-its-repeat`, `job-log-with-stderr-is-not-guarded`, `restore-wipes-rows-whose-inputs-were-freed` |
+| [killed-loops-rows-are-lost](killed-loops-rows-are-lost.md) | A killed loop's rows were lost by four routes | `retries-omit-a-killed-loops-later-rows`, `held-input-is-freed-under-its-repeat`, `job-log-with-stderr-is-not-guarded`, `restore-wipes-rows-whose-inputs-were-freed` |
 | [refused-run-commits-an-empty-output](refused-run-commits-an-empty-output.md) | A `weir run` that refused to start committed its output empty |  |
-| [output-removed-under-its-task-frees-its-input](output-removed-under-its-task-frees-its-input.md) **(open)** | An output that another removed under its task freed its input |  |
+| [output-removed-under-its-task-frees-its-input](output-removed-under-its-task-frees-its-input.md) | An output that another removed under its task freed its input |  |
 | [old-output-linked-or-moved-in-frees-an-input](old-output-linked-or-moved-in-frees-an-input.md) | An older file that was linked or moved into place freed an input |  |
 | [fstat-of-a-removed-lock-file-gives-eio](fstat-of-a-removed-lock-file-gives-eio.md) | `fstat` of a removed lock file gave `EIO` |  |
 | [busy-output-frees-its-input](busy-output-frees-its-input.md) **(open)** | A task whose result was refused as busy gave 0, and freed its input |  |
@@ -790,9 +790,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restored-backup-overwrites-a-newer-result](restored-backup-overwrites-a-newer-result.md) | A restored backup overwrote a newer result |  |
 | [restored-flag-fires-a-directory](restored-flag-fires-a-directory.md) | A clean retry's restored flag fired tonight's directory | `clean-retry-fires-half-a-directory` |
 | [restored-version-is-linked-as-tonights](restored-version-is-linked-as-tonights.md) | `ln` and `mv` took a restored version for tonight's |  |
-| [results-are-saved-below-a-bare-mount-point](results-are-saved-below-a-bare-mount-point.md) **(open)** | Results were saved below a bare mount point | `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results` |
+| [results-are-saved-below-a-bare-mount-point](results-are-saved-below-a-bare-mount-point.md) | Results were saved below a bare mount point | `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results` |
 | [retries-line-drops-daemon-and-hangs](retries-line-drops-daemon-and-hangs.md) | A line from `weir retries` lacks `--daemon` |  |
-| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) **(open)** | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe`, `retries-line-truncates-a-concurrent-tasks-result`, `retries-line-appends-to-its-failed-attempts-output` |
+| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe`, `retries-line-truncates-a-concurrent-tasks-result`, `retries-line-appends-to-its-failed-attempts-output` |
 | [retries-omit-a-task-whose-row-failed](retries-omit-a-task-whose-row-failed.md) | A task whose shared output had failed was never listed |  |
 | [retrys-new-folder-fires-empty](retrys-new-folder-fires-empty.md) | A folder that a retry makes afresh fires empty |  |
 | [returning-home-discards-its-granted-files](returning-home-discards-its-granted-files.md) | A node that rejoined discarded its good copies of small files |  |
@@ -844,7 +844,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) **(open)** | A killed task failed a closed `after` file | `unwinding-task-commits-half-an-after-file`, `renamed-held-file-commits-without-its-flag`, `append-to-a-held-file-gives-0-and-fails-it` |
 | [clean-retry-doubles-rows-of-a-half-committed-task](clean-retry-doubles-rows-of-a-half-committed-task.md) **(open)** | A clean retry repeats the appends that its earlier attempt had committed |  |
 | [retrys-new-folder-forgets-expect](retrys-new-folder-forgets-expect.md) **(open)** | A folder that a retry makes again forgets `weir expect` |  |
-| [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) **(open)** | A second writer's success gives a reader half of a member |  |
+| [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) | A second writer's success gives a reader half of a member |  |
 | [wait-for-a-ruled-directory-ignores-its-subfolders](wait-for-a-ruled-directory-ignores-its-subfolders.md) **(open)** | `weir wait` for a ruled directory ignores a failed file in a subfolder |  |
 | [store-is-confirmed-before-its-subfolders-commit](store-is-confirmed-before-its-subfolders-commit.md) | A store was confirmed before the files in its subfolders had committed |  |
 | [output-that-would-free-room-waits-for-room](output-that-would-free-room-waits-for-room.md) **(open)** | An output that would free room waits for room |  |
@@ -853,10 +853,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |
 | [perl-file-test-gets-the-stand-in-size](perl-file-test-gets-the-stand-in-size.md) **(open)** | Perl's `-T` leaves the stand-in size in `_` |  |
 | [casacore-deep-copy-hangs-outside-a-task](casacore-deep-copy-hangs-outside-a-task.md) **(open)** | casacore's copy of an open table hangs outside `weir run` |  |
-| [reader-moves-an-unfired-scan-and-takes-half](reader-moves-an-unfired-scan-and-takes-half.md) **(open)** | A reader that moves a scan before it has fired takes half of it |  |
-| [sruns-output-is-lost-after-its-inputs-are-freed](sruns-output-is-lost-after-its-inputs-are-freed.md) **(open)** | What ranks print through `srun` is lost after their inputs are freed |  |
+| [reader-moves-an-unfired-scan-and-takes-half](reader-moves-an-unfired-scan-and-takes-half.md) | A reader that moves a scan before it has fired takes half of it |  |
+| [sruns-output-is-lost-after-its-inputs-are-freed](sruns-output-is-lost-after-its-inputs-are-freed.md) | What ranks print through `srun` is lost after their inputs are freed |  |
 | [srun-label-commits-a-failed-tasks-output](srun-label-commits-a-failed-tasks-output.md) **(open)** | `srun --label` commits a failed task's output |  |
-| [inner-run-goes-round-its-tasks-fence](inner-run-goes-round-its-tasks-fence.md) **(open)** | A `weir run` inside a replaced task overwrites its repeat's result |  |
+| [inner-run-goes-round-its-tasks-fence](inner-run-goes-round-its-tasks-fence.md) | A `weir run` inside a replaced task overwrites its repeat's result |  |
 | [dropped-reader-frees-nothing](dropped-reader-frees-nothing.md) **(open)** | New rules that drop a reader free nothing |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
@@ -868,7 +868,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [task-waits-for-its-own-hold](task-waits-for-its-own-hold.md) | A task waited for its own hold on a directory |  |
 | [failed-repeats-hold-outlasts-a-reset](failed-repeats-hold-outlasts-a-reset.md) | A failed repeat's hold barred the next night's readers |  |
 | [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
-| [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
+| [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) | A logged task's directory waited for its own reader |  |
 | [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |
 | [directory-lock-around-weir-run-loses-updates](directory-lock-around-weir-run-loses-updates.md) | A directory's lock around `weir run` kept no other node out |  |
 | [mkdir-locks-holder-gets-an-old-size](mkdir-locks-holder-gets-an-old-size.md) **(open)** | The holder of a `mkdir` lock was told an old size |  |
@@ -879,8 +879,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [moved-growing-file-has-no-size](moved-growing-file-has-no-size.md) | A growing file had no size for 5 s after its move to another shard |  |
 | [moved-link-is-run-twice](moved-link-is-run-twice.md) | A link that had succeeded was run again under its new name |  |
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output | `crash-takes-a-printed-output-and-its-freed-input`, `power-cut-takes-a-redirected-output-and-its-input` |
-| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost | `teed-log-repeats-a-workers-finished-matches` |
-| [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
+| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) | Workers gave 0 though the rows that their attempts printed were lost | `teed-log-repeats-a-workers-finished-matches` |
+| [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
 | [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) **(open)** | A file that committed at its size freed the input of a loop's failed task |  |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
 | [awaited-file-frees-itself](awaited-file-frees-itself.md) | Under `any_version`, the awaited file freed itself |  |
@@ -889,7 +889,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input`, `repeats-rm-makes-no-room` |
 | [moved-freed-name-destroys-a-committed-file](moved-freed-name-destroys-a-committed-file.md) | A freed name that was renamed over a file destroyed it |  |
 | [accepted-flag-reruns-its-match-and-wipes-the-output](accepted-flag-reruns-its-match-and-wipes-the-output.md) **(open)** | A flag that is mended under its attempt is run again |  |
-| [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) **(open)** | A task that only touched a growing output freed what it had looked at |  |
+| [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) | A task that only touched a growing output freed what it had looked at |  |
 | [quick-consumer-leaves-an-until-input-for-ever](quick-consumer-leaves-an-until-input-for-ever.md) **(open)** | An output that is removed at once leaves its input for good |  |
 | [closed-output-frees-a-stream-that-is-read-later](closed-output-frees-a-stream-that-is-read-later.md) | A closed output freed a stream that its task read to the end later |  |
 | [reader-gives-up-on-holders-that-have-yet-to-join](reader-gives-up-on-holders-that-have-yet-to-join.md) | After a slow start, a reader gave up on holders that had yet to join |  |
@@ -899,7 +899,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [staged-link-hangs-its-reader](staged-link-hangs-its-reader.md) | A staged link hung its reader |  |
 | [mkdir-finds-a-name-that-has-just-gone](mkdir-finds-a-name-that-has-just-gone.md) **(open)** | `mkdir` found a name that another node had just removed |  |
 | [paused-server-takes-its-caller-for-hidden](paused-server-takes-its-caller-for-hidden.md) | A paused server took its caller for a hidden one |  |
-| [set-time-on-a-removed-file-is-ignored](set-time-on-a-removed-file-is-ignored.md) **(open)** | A time that is set on a removed file is ignored |  |
+| [set-time-on-a-removed-file-is-ignored](set-time-on-a-removed-file-is-ignored.md) | A time that is set on a removed file is ignored |  |
 
 ## Found in the fence, moving, admission and evidence of 0.12.0
 
@@ -911,6 +911,24 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [replaced-tasks-finish-takes-effect](replaced-tasks-finish-takes-effect.md) | A replaced task's `weir finish` took effect after its repeat |  |
 | [estimate-refuses-a-scan-that-fits](estimate-refuses-a-scan-that-fits.md) | An estimate refused a scan that fitted |  |
 | [one-missing-chunk-stops-later-scans](one-missing-chunk-stops-later-scans.md) | One missing chunk stopped all later scans |  |
+
+## Found in parts, ranks, stores, restarts and large sites
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [shared-cache-gets-ebusy](shared-cache-gets-ebusy.md) | Jobs that share a compile cache get `EBUSY` |  |
+| [salvage-into-a-pipe-that-pauses](salvage-into-a-pipe-that-pauses.md) | `weir salvage FILE -` fails when its pipe pauses |  |
+| [retry-that-moves-its-failed-file-fires-the-scan](retry-that-moves-its-failed-file-fires-the-scan.md) | A retry after its step's end fired the scan without its file |  |
+| [ranks-commit-a-third-of-a-cube](ranks-commit-a-third-of-a-cube.md) **(open)** | One rank of three commits its third of a cube |  |
+| [lost-tasks-rm-deletes-its-retrys-result](lost-tasks-rm-deletes-its-retrys-result.md) | A lost task's `rm` deleted its retry's result |  |
+| [lost-rewrite-passes-for-tonights](lost-rewrite-passes-for-tonights.md) | Last night's output passed for a rewrite that was lost |  |
+| [job-without-its-first-rack-keeps-its-files](job-without-its-first-rack-keeps-its-files.md) | A Slurm job that has lost its first rack keeps its files |  |
+| [freed-stray-is-kept-for-ever](freed-stray-is-kept-for-ever.md) | A freed file's copies stayed for ever after an accepted loss |  |
+| [flagger-cannot-add-a-subtable](flagger-cannot-add-a-subtable.md) | A flagger could not add a subtable |  |
+| [first-look-misses-a-freeing-after-a-reset](first-look-misses-a-freeing-after-a-reset.md) | After a reset, an attempt's first look missed the freeing of its input |  |
+| [dead-name-server-stops-commits](dead-name-server-stops-commits.md) | A dead first name server stops every commit |  |
+| [clean-retry-takes-a-link-from-a-fired-directory](clean-retry-takes-a-link-from-a-fired-directory.md) | A clean retry took a link from a fired directory |  |
+| [a-time-limit-counts-a-wait-behind-a-lookup](a-time-limit-counts-a-wait-behind-a-lookup.md) | A time limit counts a wait behind another task's lookup |  |
 
 ## Limits that are bugs
 
@@ -924,7 +942,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [early-lister-gets-eio](early-lister-gets-eio.md) **(open)** | A program that opens a folder of inputs by itself gets `EIO` |  |
 | [unknown-archiver-packs-a-part-before-6.6](unknown-archiver-packs-a-part-before-6.6.md) **(open)** | Before Linux 6.6, an unknown archiver packs part of a growing file |  |
 | [hidden-calls-can-be-misplaced](hidden-calls-can-be-misplaced.md) **(open)** | Two kinds of call that the server cannot see can be misplaced |  |
-| [copied-cluster-shares-an-overflow](copied-cluster-shares-an-overflow.md) **(open)** | A copy of a cluster deletes the original's files in the overflow |  |
+| [copied-cluster-shares-an-overflow](copied-cluster-shares-an-overflow.md) | A copy of a cluster deletes the original's files in the overflow |  |
 | [rename-with-no-receipt-loses-its-name](rename-with-no-receipt-loses-its-name.md) **(open)** | Some renames can lose both names after an accepted loss |  |
 | [rejecting-firewall-shows-old-names](rejecting-firewall-shows-old-names.md) **(open)** | A node behind a rejecting firewall shows old names for 3 s |  |
 | [racing-names-give-needless-errors](racing-names-give-needless-errors.md) **(open)** | Races of names give errors that a disk does not |  |
