@@ -196,7 +196,8 @@ fn a_schedulers_warning_costs_a_waiting_part_nothing() {
         assert!(weir_testkit::signal(runner.parse().unwrap(), Signal::USR1));
     }
     write(&cluster, 0, "d e f");
-    end(&cluster, [worker], 0);
+    let said = end(&cluster, [worker], 0);
+    assert!(!said.contains("has failed"), "{said}");
     assert_imaged(&cluster, 2, "a b c d e f");
 }
 
