@@ -22,9 +22,9 @@ If the second refuses, falls silent or is replaced, the gatherer asks the home a
 | 84f244c1 | 0.58 | 0.67 | 1.88; 2.28 | 1.26 |
 | With the feed | 0.56 | 0.77 | 0.54; 0.59 | 1.25 |
 
-That is one night each, on an overloaded machine, and the second was a debug build. In the simulator, a home that can send 100 MiB/s writes 400 MiB at 80. The gatherer has all 13 ms after the last write, where sending twice needs 3 s more.
+That is one night each, on an overloaded machine, and the second was a debug build. In the simulator, a home that can send 100 MiB/s writes 400 MiB at 80. The gatherer has all 13 ms after the last write, and 3.2 s after it without the feed.
 
-A follower of a streamed file is not handed on. A chunk that its machine cannot send even once still holds its scan.
+A follower of a streamed file is not handed on. A chunk that its machine cannot send even once still holds its scan, and [at full size](full-size-parts.md) that kept the tail as long as it was.
 
 ## The warnings at each start
 
