@@ -186,7 +186,7 @@ Four changes of 0.12.0 had had no second reader:
 | The outside check's `fence` excuses a silent node with a lock, `rename` or `rmdir` | Sound. It excuses only the repeat's delay, as promise 111 does, and never a change after the fence. It also excuses a lock that a running task has given back, which is more than it need |
 | Two tests of saved results across an upgrade were deleted | They are back in `saving proofs`, across `weir down` and `weir up`. `saving upgrade::a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends` has the second on a cluster that 0.4.0 stored. **A reset under an earlier release is still not covered** |
 
-These changed with the fixes that came next, and have had no second reader.
+These changed with the fixes that came next. [All but the first](#a-second-reading-of-those) have had a second reader.
 
 | Test | Change |
 |---|---|
@@ -198,3 +198,33 @@ These changed with the fixes that came next, and have had no second reader.
 | Two of `retries lines` | Their old demands hold under `--ignore-pipes`, and they refuse without it |
 | `faults overflow`'s list of stored files | It leaves out `used-by` |
 | Fourteen marked tests, which now call `shared_limit`, as two new ones do | They demand the same answer as before, and that a plain folder gives it too. [Their bugs](../docs/known-issues.md#limits-that-a-plain-folder-shares) are listed as limits, and are not fixed |
+
+### A second reading of those
+
+An independent tester read each change. "Fails before" means that the new test was run on 84f244c1's program, and failed there.
+
+| Test | Verdict |
+|---|---|
+| `so_does_slurms_however_late…` | **Narrower.** The old case, in which only the command is signalled, still succeeds and now has no test. The new one is what `scancel` does, and it holds the last signal back for 2 s, not for the 30 s that are allowed |
+| `nor_does_it_if_its_clock_is_ahead` | As strict, and fails before. A date that the founders have not seen is no longer staged, and [is still ordered by clocks](bugs/away-host-brings-back-old-rules.md) |
+| `a_copy_of_the_cluster…` | Stricter for a copy, since it also reads the original's file back, and fails before. A restore in place still sweeps that file, by design |
+| `nor_does_a_start_after_a_discard…` | As strict for a disk that is away, and fails before. It drops the renamed folder, where the old demand was wrong |
+| `a_file_of_two_modules…`; `a_pattern_for_files…` | As strict. The same two patterns are refused, and the second keeps its assertions. Its old workflow is now refused too, as the upgrade steps say |
+| Two of `retries lines` | As strict. The first also demands the refusal. The second no longer looks at the lines without `--ignore-pipes`, which `the_line_of_a_task_that_was_fed_just_before_its_loss_refuses` does |
+| `faults overflow`'s list | As strict. It leaves out one exact name, which holds no data |
+| The tests that call `shared_limit` | As strict on weir's answer. But eight of the 17 limits are bugs again, and their tests are marked |
+
+A limit stays only if it breaks none of the four promises, and its test gives a plain folder the same events.
+
+| Moved back | Why |
+|---|---|
+| `backup-with-its-bookmarks-undoes-commits` | A commit is undone, and readers get older bytes, while a node still has it. The plain folder was never changed or rolled back |
+| `unseen-damage-and-one-crash-lose-a-file` | One node's loss takes a file that status calls safe, against promise 2. The plain side compared a `stat` with `weir status`, and had no second holder |
+| `container-writes-below-the-mount` | The container had the mount until weir's restart took it away. The plain side's never had it |
+| `clean-retry-doubles-rows-of-a-half-committed-task` | A clean retry is to find what its first run found. The plain side made no such retry |
+| `killed-task-fails-a-closed-after-file` | The writer dies and its reader gets half a file, against promise 3. A plain folder frees no inputs either |
+| `folder-moved-aside-ends-its-readers-wait-with-0` | A listed reader's listing ends with no commit, against promise 3 |
+| `removed-working-folder-gives-a-reader-enoent-and-0` | A listed reader is told that an input is missing though it comes, against promise 4. A plain folder says that of every late input |
+| `job-ends-well-without-its-results` | A job that writes to a plain folder has its results when it ends. The plain side needed a `cp … &` to fail |
+
+Of the nine that stay, two are close. `weir wait` asks only whether a file is there, like the plain side's `test -s`, and the read then gets `EIO`. A cleaner empties any folder in `/var/tmp`, though it is weir's default that puts the files there.

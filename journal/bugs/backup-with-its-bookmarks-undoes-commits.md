@@ -14,5 +14,5 @@ and the bookmark vouches for no lost disk. Tests: `disks old::so_they_do_if_all_
 If they serve, the second history undoes commits. If they wait, one dead node stops every start in the first, and among 500 nodes one mostly is. So weir can keep its promise to survive the loss of any one node, or notice such a rollback, but not both.
 Nor can the returning node help: the old files have been served by then. The last moment would need a write to the cluster's folder in every commit, so that a hung shared disk stops the cluster.
 
-**Test.** `disks old::a_rollback_of_the_clusters_folder_too_gives_what_a_plain_folder_had_then`. The simulator's `a_restored_disk_waits_once_its_bookmark_has_the_commit` demands the wait in the other case.
+**Test.** `disks old::a_rollback_of_the_clusters_folder_too_undoes_no_commit`, which is marked as known to fail. The simulator's `a_restored_disk_waits_once_its_bookmark_has_the_commit` demands the wait in the other case.
 `a_restored_disk_waits_though_its_bookmark_matches_the_backup` demands it in the last moment too, and is expected to fail.

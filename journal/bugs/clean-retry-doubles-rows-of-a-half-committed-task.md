@@ -19,4 +19,4 @@ It needs no lost node if a provisional success is taken back. A task appended to
 
 **Open.** No fix has been tried.
 
-**Test.** `open commits::a_clean_retry_appends_again_to_what_a_success_that_was_taken_back_had_committed` shows what is left, and that a plain folder gives the same.
+**Test.** `open commits::a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed` shows what is left, and is marked as known to fail.

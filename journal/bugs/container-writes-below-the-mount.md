@@ -9,6 +9,6 @@
 **Tests.** `calls hosts::a_task_is_refused_where_its_mount_is_a_bare_folder`.
 
 **What is left.** Root's programs in such a container can still write to the folder if they run outside `weir run`, or if `weir run` is outside the container. The node then refuses its next start, and names the folder.
-`open as_root::a_container_that_gets_no_new_mounts_writes_below_the_mount_after_a_restart` shows what is left, and that a plain folder gives the same.
+`open as_root::a_container_cannot_write_below_the_mount_after_a_restart` shows what is left, and is marked as known to fail.
 
 **Reproducers.** `kernels/container-writes-below-the-mount.sh`.

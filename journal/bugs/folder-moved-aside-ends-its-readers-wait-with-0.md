@@ -15,4 +15,4 @@ A task that has moved the folder itself, or has listed it after its firing, goes
 The same goes for a folder that it entered before `weir run`.
 A `stat` that is waiting has [a bug of its own](waiting-stat-gives-the-size-of-a-folder-set-aside.md).
 
-**Test.** In `firing remade`: `a_reader_that_stays_in_a_folder_which_a_retry_moves_aside_fails` and `a_reader_goes_on_in_a_fired_folder_that_it_has_listed_or_moved_though_another_takes_its_path`. `open firing::a_reader_lists_the_folder_that_it_stands_in_though_that_has_been_moved_aside` shows what is left, and that a plain folder gives the same.
+**Test.** In `firing remade`: `a_reader_that_stays_in_a_folder_which_a_retry_moves_aside_fails` and `a_reader_goes_on_in_a_fired_folder_that_it_has_listed_or_moved_though_another_takes_its_path`. `open firing::a_reader_does_not_list_a_folder_that_has_been_moved_aside_before_its_successor_has_come` shows what is left, and is marked as known to fail.

@@ -14,4 +14,4 @@
 
 **Tests.** `hosts slurm::a_job_that_ends_without_its_results_says_so_and_keeps_them`, `down_fails_in_a_job_whose_results_are_not_saved` and, for the overflow, `another_job_changes_nothing_in_a_jobs_cluster`.
 
-Slurm fixes that status before it signals the servers, so no fix is possible. `hosts slurm::a_job_that_does_not_wait_for_its_results_has_its_scripts_status` shows what is left, and that a plain folder gives the same.
+Slurm fixes that status before it signals the servers, so no fix is possible. `hosts slurm::a_job_that_ends_without_its_results_has_failed` shows what is left, and is marked as known to fail.

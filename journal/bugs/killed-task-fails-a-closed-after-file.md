@@ -21,7 +21,7 @@ Putting off the whole failure until the task's commits had landed would have bee
 **Cost.** Such a file's readers wait for those commits, which the task's end already waited for. It also takes a few more looks at the catalog, only when a task has failed.
 
 Independent testing found that a program which closes both files as it unwinds, as Perl's `die` does, now commits half of the `after` file in 10 runs of 10. That was 2 of 10 before, and 10 of 10 if its task lasted 0.3 s longer.
-It is [a crash that looks like a close](../../docs/programs.md#crashes-that-look-like-a-close), but only the flag's rule asks for a commit at any close, so it is listed among the limits. `commits declared::a_program_that_closes_its_flag_as_it_fails_commits_what_waits_for_that` shows it beside a plain folder. Kills, open files, late flags and Python's exceptions still failed the file.
+It is [a crash that looks like a close](../../docs/programs.md#crashes-that-look-like-a-close), but only the flag's rule asks for a commit at any close, so it is an open bug. `open commits::a_program_that_closes_its_flag_as_it_fails_commits_nothing_that_waits_for_that` is marked as known to fail. Kills, open files, late flags and Python's exceptions still failed the file.
 
 **What was undone.** The first fix also held the files of a program outside `weir run`. But nothing waits for such a hold, so that program's shell ran on into it, and independent testing found two faults.
 An `mv` gave a held file the terms of `"close"`, under which half of it committed, in 108 runs of 200. An append joined a held file and gave 0, and the file then failed, in 40 of 40.

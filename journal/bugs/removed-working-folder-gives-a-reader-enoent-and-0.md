@@ -12,4 +12,4 @@
 
 **Open.** It is not noticed if the reader has only a descriptor on the folder, or if the remover is not of the writer step. To count those would fail a `find` that passes a temporary folder, or a reader whose scan is cleaned up after it has read all.
 
-**Tests.** `calls remade::a_reader_fails_if_its_writer_removes_the_folder_that_it_stands_in`. `open calls::a_reader_finds_nothing_in_a_folder_that_an_operator_has_removed` shows what is left, and that a plain folder gives the same.
+**Tests.** `calls remade::a_reader_fails_if_its_writer_removes_the_folder_that_it_stands_in`. `open calls::a_reader_fails_if_an_operator_removes_the_folder_that_it_stands_in` shows what is left, and is marked as known to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** None is possible. Even if `weir status` read every disk back, damage could come just after the read. Parity would mend one byte, but not a lost range. The right outcome is an error and never wrong bytes, a count from when the damage is met, and the whole file once the other holder's disk is back. `copies = 3` outlasts both faults.
 
-**Test.** `copies damage::unseen_damage_beside_a_lost_holder_gives_an_error_until_that_is_back` checks that outcome. `damage_is_unknown_until_a_copy_is_read` shows what is left, and that a plain folder gives the same.
+**Test.** `copies damage::unseen_damage_beside_a_lost_holder_gives_an_error_until_that_is_back` checks that outcome. `a_copy_that_is_damaged_does_not_count_as_healthy` shows what is left, and is marked as known to fail.

@@ -186,15 +186,3 @@ fn a_task_that_ignores_the_error_of_another_nodes_dead_mount_succeeds() {
     );
     weir_testkit::shared_limit("error-on-another-mount-fails-no-output", [&*found, &plain], "0");
 }
-
-#[test]
-fn a_program_that_closes_its_flag_as_it_fails_commits_what_waits_for_that() {
-    let rules = "files = [{ path = 'a', commit.after = 'flag' }, { path = 'flag', writer = 'w', commit = 'close' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let dies = r#"perl -e 'open my $a, ">a"; open my $flag, ">flag"; print $a "half"; die'"#;
-    cluster.task(0, "w", dies).fails();
-    let found = cluster.task(1, "r", "test -e flag; cat a").succeeds();
-    let plain =
-        weir_testkit::scripts::in_plain_folder(&cluster, &format!("! {dies}; test -e flag; cat a"));
-    weir_testkit::shared_limit("killed-task-fails-a-closed-after-file", [&*found, &plain], "half");
-}

@@ -144,22 +144,13 @@ fn unseen_damage_beside_a_lost_holder_gives_an_error_until_that_is_back() {
 }
 
 #[test]
-fn damage_is_unknown_until_a_copy_is_read() {
+fn a_copy_that_is_damaged_does_not_count_as_healthy() {
     let cluster = cluster(3, "").start();
     make_data(&cluster, 400_000);
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     save_all(&cluster);
     holders(&cluster, "f").into_iter().for_each(|node| flip(&cluster, node, 1));
-    // The damage leaves all that `stat` shows as it was.
-    let plain = weir_testkit::scripts::in_plain_folder(
-        &cluster,
-        "seq 9 >f; touch -r f old; was=$(stat -c '%s %y' f); printf x 1<>f; touch -r old f
-        [[ $(stat -c '%s %y' f) == $was ]] && echo true",
-    );
-    let found = cluster.status().healthy.to_string();
-    weir_testkit::shared_limit(
-        "unseen-damage-and-one-crash-lose-a-file",
-        [&*found, &plain],
-        "true",
-    );
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    let bug = "unseen-damage-and-one-crash-lose-a-file";
+    weir_testkit::known_bug(bug, cluster.status().healthy, answers);
 }

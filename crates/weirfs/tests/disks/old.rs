@@ -54,8 +54,8 @@ fn or_are_written_over_the_present_ones() {
 
 /// Nothing that the two nodes can read is newer than the snapshot.
 #[test]
-fn a_rollback_of_the_clusters_folder_too_gives_what_a_plain_folder_had_then() {
-    let (cluster, _) = two_are_behind();
+fn a_rollback_of_the_clusters_folder_too_undoes_no_commit() {
+    let (cluster, newest) = two_are_behind();
     let roll_back = format!(
         "cd $SCRATCH; cp -a bookmarks/. inodes; rm -r {0}; mv inodes {0}; mkdir plain; cd plain; {MAKE}",
         cluster.folder().join("bookmarks").display()
@@ -68,8 +68,10 @@ fn a_rollback_of_the_clusters_folder_too_gives_what_a_plain_folder_had_then() {
     plain(&roll_back);
     [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
     cluster.wait_status("the two to serve", |it| it.nodes[..2].iter().all(|it| it.state == "up"));
-    let wanted = plain(&format!("cd $SCRATCH/plain; {LOOK}"));
-    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+    let older = plain(&format!("cd $SCRATCH/plain; {LOOK}"));
+    let found = cluster.task(1, "r", LOOK).succeeds();
+    let answers = weir_testkit::Answers { right: newest, wrong: older };
+    weir_testkit::known_bug("backup-with-its-bookmarks-undoes-commits", found, answers);
 }
 
 fn assert_waits_for_the_third(cluster: &Cluster, wanted: &str) {

@@ -418,24 +418,21 @@ fn a_lost_host_does_not_keep_another_from_starting_again() {
 }
 
 #[test]
-fn a_job_that_does_not_wait_for_its_results_has_its_scripts_status() {
+fn a_job_that_ends_without_its_results_has_failed() {
     let site = Site::new(3).with_slurm();
     site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
     site.write("results", "in the way");
     let script = "weir up --pipeline night.toml --memory 64MiB
          weir run --step any -- bash -c 'echo sky > $WEIR_MOUNT/image'
          echo ready";
-    let copies = "echo sky > image; cp image results/image & echo ready";
-    let is_completed = |script| {
-        let job = submit(&site, "--nodes 3", script);
-        wait_until("the job's end", || has_ended(&site, &job));
-        site.on(LOGIN, &format!("scontrol show job {job}"))
-            .succeeds()
-            .contains("JobState=COMPLETED")
-    };
-    weir_testkit::shared_limit(
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    wait_until("the job's end", || has_ended(&site, &job));
+    let facts = site.on(LOGIN, &format!("scontrol show job {job}")).succeeds();
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    weir_testkit::known_bug(
         "job-ends-well-without-its-results",
-        [script, copies].map(is_completed),
-        true,
+        facts.contains("JobState=COMPLETED"),
+        answers,
     );
 }

@@ -35,22 +35,15 @@ fn root_writes_below_a_mount_that_it_has_just_detached() {
 }
 
 #[test]
-fn a_container_that_gets_no_new_mounts_writes_below_the_mount_after_a_restart() {
+fn a_container_cannot_write_below_the_mount_after_a_restart() {
     let cluster = Cluster::start(WEIR, "");
     let line = format!("unshare --mount bash -c 'cd /; {PAUSE}; echo sky >$N1/a && echo written'");
     let container = paused(script(&cluster, &line));
     cluster.kill(0);
     cluster.restart();
-    let found = answer(resumed(container));
-    assert_eq!(cluster.state(1, "a"), None);
-    // The disk is mounted where the container does not see that.
-    let plain = weir_testkit::scripts::in_plain_folder(
-        &cluster,
-        "mkdir m disk; mkfifo go; unshare --mount bash -ec '
-        unshare --mount sh -c \"echo >go; read _ <go; echo sky >m/a && echo written\" &
-        read -r <go; mount --bind disk m; echo >go; wait; ls m'",
-    );
-    weir_testkit::shared_limit("container-writes-below-the-mount", [&*found, &plain], "written");
+    let found = (resumed(container).wait().stdout.contains("written"), cluster.state(1, "a"));
+    let answers = Answers { right: (false, None), wrong: (true, None) };
+    known_bug("container-writes-below-the-mount", found, answers);
 }
 
 const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";

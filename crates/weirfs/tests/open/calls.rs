@@ -97,22 +97,16 @@ fn a_waiting_program_can_be_killed_while_its_server_has_no_descriptor() {
 }
 
 #[test]
-fn a_reader_finds_nothing_in_a_folder_that_an_operator_has_removed() {
+fn a_reader_fails_if_an_operator_removes_the_folder_that_it_stands_in() {
     let rules = "files = [{ path = 'raw/*.vis', writer = 'w', readers = ['r'] }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir raw").succeeds();
     let reader = paused(cluster.task(0, "r", &format!("cd raw; {PAUSE}; cat a.vis || true")));
     cluster.shell(0, "rmdir raw").succeeds();
     cluster.task(0, "w", "mkdir raw; echo sky >raw/a.vis").succeeds();
-    let plain = weir_testkit::scripts::in_plain_folder(
-        &cluster,
-        "mkdir raw; cd raw; (cd $OLDPWD; rmdir raw; mkdir raw; echo sky >raw/a.vis); cat a.vis || true",
-    );
-    weir_testkit::shared_limit(
-        "removed-working-folder-gives-a-reader-enoent-and-0",
-        [&*answer(resumed(reader)), &plain],
-        "",
-    );
+    let answers = Answers { right: false, wrong: true };
+    let has_succeeded = resumed(reader).wait().status.success();
+    known_bug("removed-working-folder-gives-a-reader-enoent-and-0", has_succeeded, answers);
 }
 
 #[test]

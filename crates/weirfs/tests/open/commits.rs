@@ -106,7 +106,7 @@ fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_as
 }
 
 #[test]
-fn a_clean_retry_appends_again_to_what_a_success_that_was_taken_back_had_committed() {
+fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed() {
     let rules = "steps.w.retry = 'clean'
         files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }, { path = 'flag', writer = 'flagger' }]";
     let cluster = Cluster::start(WEIR, rules);
@@ -118,15 +118,8 @@ fn a_clean_retry_appends_again_to_what_a_success_that_was_taken_back_had_committ
     cluster.shell(1, "rm flag; touch flag").succeeds();
     named(&cluster, 1, "w", "tuesday", line).wait();
     let found = answer(cluster.task(2, "r", "cat curve"));
-    let plain = weir_testkit::scripts::in_plain_folder(
-        &cluster,
-        &format!("echo monday > curve; {line}; {line}; cat curve"),
-    );
-    weir_testkit::shared_limit(
-        "clean-retry-doubles-rows-of-a-half-committed-task",
-        [&*found, &plain],
-        "monday tuesday tuesday",
-    );
+    let answers = Answers { right: "monday tuesday", wrong: "monday tuesday tuesday" };
+    known_bug("clean-retry-doubles-rows-of-a-half-committed-task", &*found, answers);
 }
 
 #[test]
@@ -144,4 +137,15 @@ fn a_file_that_fills_under_a_task_frees_no_input_if_that_task_then_fails() {
     assert_eq!(resumed(job).wait().status.code(), Some(3));
     let answers = Answers { right: false, wrong: true };
     known_bug("full-file-frees-a-failed-tasks-input", is_gone.is_some(), answers);
+}
+
+#[test]
+fn a_program_that_closes_its_flag_as_it_fails_commits_nothing_that_waits_for_that() {
+    let rules = "files = [{ path = 'a', commit.after = 'flag' }, { path = 'flag', writer = 'w', commit = 'close' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let dies = r#"perl -e 'open my $a, ">a"; open my $flag, ">flag"; print $a "half"; die'"#;
+    cluster.task(0, "w", dies).fails();
+    let found = answer(cluster.task(1, "r", "cat a"));
+    let answers = Answers { right: "(exit status: 1)", wrong: "half" };
+    known_bug("killed-task-fails-a-closed-after-file", &*found, answers);
 }

@@ -112,20 +112,16 @@ fn a_wait_passes_a_folder_that_a_program_has_filled_again_with_other_arguments()
 }
 
 #[test]
-fn a_reader_lists_the_folder_that_it_stands_in_though_that_has_been_moved_aside() {
+fn a_reader_does_not_list_a_folder_that_has_been_moved_aside_before_its_successor_has_come() {
     let cluster =
         Cluster::start(WEIR, "files = [{ path = 'raw/*', writer = 'w', readers = ['r'] }]");
     cluster.task(0, "w", "mkdir raw").succeeds();
     let reader = paused(cluster.task(1, "r", &format!("cd raw; {PAUSE}; ls")));
     cluster.task(0, "w", "mv raw bad").succeeds();
     cluster.shell(1, "ls bad").succeeds();
-    let plain =
-        weir_testkit::scripts::in_plain_folder(&cluster, "mkdir raw; cd raw; mv ../raw ../bad; ls");
-    weir_testkit::shared_limit(
-        "folder-moved-aside-ends-its-readers-wait-with-0",
-        [&*answer(resumed(reader)), &plain],
-        "",
-    );
+    let is_listed = resumed(reader).wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("folder-moved-aside-ends-its-readers-wait-with-0", is_listed, answers);
 }
 
 #[test]
