@@ -35,6 +35,8 @@ pub trait Caller {
     fn links_over(&self, _path: &Name) -> Vec<InputLink> {
         Vec::new()
     }
+    /// Comes before its task is bound to a version of a store, which only its node remembers.
+    fn will_be_bound(&self) {}
     /// Has all that its task writes marked as incomplete.
     fn mark_incomplete(&self, mark: &Mark) -> impl Future<Output = ()>;
 

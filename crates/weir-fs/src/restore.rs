@@ -42,6 +42,14 @@ pub struct Leftovers {
     pub stores: Vec<(DirId, Name)>,
 }
 
+impl Leftovers {
+    /// The paths of the failed files and stores.
+    pub fn failed(self) -> impl Iterator<Item = Name> {
+        let files = self.names.into_iter().filter(|it| it.entry.file().is_some());
+        files.map(|it| it.path).chain(self.stores.into_iter().map(|(_, path)| path))
+    }
+}
+
 impl<H: Host> Fs<H> {
     /// Takes back these failed files and links, and then removes those of the directories that are empty. What has
     /// been written again or deleted meanwhile is left alone.

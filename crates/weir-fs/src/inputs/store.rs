@@ -85,6 +85,7 @@ fn decide(
     match head.state {
         _ if call.stores().is_writing(top) => {}
         State::Committed(_) if is_listed || need == Need::Bytes && !is_writer && own.is_some() => {
+            call.will_be_bound();
             call.stores().bind(top, &info.path, head.version)?
         }
         State::Freed(_) if is_listed && !is_writer => return Err(Why::Freed),

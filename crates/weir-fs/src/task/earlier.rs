@@ -141,9 +141,7 @@ impl Earlier {
         }
         let (left, pipeline) = (node.leftovers(step, self.attempt).await?, node.pipeline());
         self.has_taken.fetch_or(left.has_taken, Relaxed);
-        let files = left.names.into_iter().filter(|it| it.entry.file().is_some());
-        let paths = files.map(|it| it.path).chain(left.stores.into_iter().map(|(_, path)| path));
-        Ok({ paths }.find(|path| pipeline.file_rule(path).is_some()))
+        Ok(left.failed().find(|path| pipeline.file_rule(path).is_some()))
     }
 
     /// Follows a success that stands.

@@ -57,8 +57,8 @@ pub(super) async fn check_whole(fs: &Fs, state: &TaskState, step: &str) {
     };
     match fs.node.leftovers(step, attempt).await {
         Ok(left) => {
-            let lost = left.names.into_iter().find(|it| it.entry.file().is_some());
-            lost.inspect(|it| state.fail(&format!("lost {} with its node", it.path)));
+            let lost = left.failed().next();
+            lost.inspect(|path| state.fail(&format!("lost {path} with its node")));
         }
         Err(refusal) => state.fail(&format!("could not check what it had lost: {refusal}")),
     }

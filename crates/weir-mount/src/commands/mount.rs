@@ -86,7 +86,7 @@ impl Mount {
     /// Begins the task of `pid` again, around its programs. It had [`Launch::may_come_back`].
     pub async fn resume_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
         let callers = &self.fs.callers;
-        let unfit = "it had failed, held a lock, or read what may be incomplete";
+        let unfit = "it had failed, held a lock, or read a store or what may be incomplete";
         let attempt = callers.comebacks.expected(pid).ok_or(Refusal::Invalid(unfit.into()))?;
         for child in weir_process::unwinding::children(pid) {
             // Those that are no part of the task must be known first. Its own are known again later.

@@ -159,6 +159,37 @@ fn nor_one_that_has_read_an_incomplete_file() {
     does_not_go_on_in(cluster, "cat part > /dev/null", |_| ());
 }
 
+const STORES: &str = r#"
+steps.ingest.handles_errors = true
+[[directories]]
+path = "*.ms"
+writer = "maker"
+store = true
+commit = "maker"
+"#;
+
+fn with_a_store() -> Cluster {
+    let cluster = supervised(STORES, "10s");
+    cluster.task(0, "maker", "mkdir a.ms; echo old | tee a.ms/A > a.ms/B").succeeds();
+    cluster
+}
+
+/// The next server would not know which version it must go on seeing.
+#[test]
+fn nor_one_that_has_read_a_store() {
+    does_not_go_on_in(with_a_store(), "cat a.ms/A > /dev/null", |_| ());
+}
+
+#[test]
+fn one_that_has_lost_a_store_fails_though_no_file_of_it_was_growing() {
+    let cluster = with_a_store();
+    let mut ingest = holding(cluster.task(3, "ingest", "rm a.ms/A; echo open; read"));
+    crash(&cluster, 3);
+    wait_until("it to go on", || ingest.stderr().contains("goes on"));
+    ingest.send_line("");
+    assert!(exits(ingest, 125).contains("lost a.ms with its node"));
+}
+
 #[test]
 fn a_lock_that_was_given_up_is_no_obstacle() {
     let cluster = supervised(HANDLES_ERRORS, "10s");

@@ -47,6 +47,10 @@ impl Caller for Call {
         self.process().task.input_links.over(path)
     }
 
+    fn will_be_bound(&self) {
+        self.process().task.ticket().inspect(|ticket| ticket.void());
+    }
+
     fn mark_incomplete(&self, mark: &Mark) -> impl Future<Output = ()> {
         self.fs.growing_files.mark_task(&self.process().task, mark)
     }
