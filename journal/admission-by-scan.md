@@ -72,7 +72,7 @@ Later scans' least room went from an eighth of a node to a 32nd. Attempts of `we
 | Without the reserve | 1 | 13 | 25 | 84 |
 | With it | 0 | 6 | 12 | 47 |
 
-So the turns now do most of the work in the model, and the reserve halves what is left.
+So the turns now do most of the work in the model, and the reserve halves what is left. [On other seeds](bugs/scans-that-fit-can-gridlock.md) it gains nothing up to 80%, and a few nights stop at 70%.
 
 ## The test that hung
 

@@ -228,3 +228,11 @@ A limit stays only if it breaks none of the four promises, and its test gives a 
 | `job-ends-well-without-its-results` | A job that writes to a plain folder has its results when it ends. The plain side needed a `cp … &` to fail |
 
 Of the nine that stay, two are close. `weir wait` asks only whether a file is there, like the plain side's `test -s`, and the read then gets `EIO`. A cleaner empties any folder in `/var/tmp`, though it is weir's default that puts the files there.
+
+Independent testing read three changes to `weir-sim/tests/room.rs`, each made after a failure.
+
+| Change | Verdict |
+|---|---|
+| The imager was made to read after 100 still ticks, since seed 408 stopped at 70% | The model was at fault: all six scans had fired, and the imager had lost 200 draws in a row. But the change also altered the workload. The imager is as it was again, and a night now counts as stopped only if no fired scan is left to read |
+| `a_chunk_that_never_comes…` lost its case of 35%, since seed 11 stopped | **That hid [a real gridlock](bugs/scans-that-fit-can-gridlock.md).** The case is back as the test of an open bug, which allows that seed and no other |
+| The control `without_the_reserve_some_do_not` went from 70% to 80% | It stays. Better turns drain all 500 nights at 70% without the reserve, and the main test gained 80%. It now rests on seed 372 alone, so it shows little: of 1,500 other nights at 80%, five stop with the reserve and five without |

@@ -296,11 +296,14 @@ impl Night {
                 self.judge(node);
             }
         }
-        let unread =
-            (0..SCANS).find(|&it| self.has_fired(it) && self.scan(it)[1].state != State::Freed);
-        if let Some(scan) = unread.filter(|_| self.rng.u8(..20) == 0 || still_for > 100) {
+        if let Some(scan) = self.unread().filter(|_| self.rng.u8(..20) == 0) {
             (2 * self.width * scan..2 * self.width * (scan + 1)).for_each(|at| self.free(at));
         }
+    }
+
+    /// The scan that the imager takes next, which it is sure to do in the end.
+    fn unread(&self) -> Option<usize> {
+        (0..SCANS).find(|&it| self.has_fired(it) && self.scan(it)[1].state != State::Freed)
     }
 
     fn drains(&mut self) -> bool {
@@ -309,7 +312,7 @@ impl Night {
             self.tick(tick, still_for);
             let now = Vec::from_iter(self.rooms.iter().map(|it| it.kept_bytes));
             still_for = if std::mem::replace(&mut kept, now) == kept { still_for + 1 } else { 0 };
-            if self.is_over() || tick > LATEST_START && still_for > 200 {
+            if self.is_over() || tick > LATEST_START && still_for > 200 && self.unread().is_none() {
                 break;
             }
         }
@@ -359,13 +362,29 @@ fn small_scans_are_never_held_back() {
     }
 }
 
-#[test]
-fn a_chunk_that_never_comes_holds_no_later_scan_back_that_the_shares_have_room_for() {
+/// The seeds whose nights lack a chunk, and stop only with the reserve.
+fn held_behind_a_missing_chunk(part: f64) -> Vec<u64> {
     let drains = |seed, admits| {
-        let mut night = Night::new(seed, 0.25, admits);
+        let mut night = Night::new(seed, part, admits);
         night.files[0].pace.1 = NEVER;
         night.drains()
     };
-    let is_held = |&seed: &u64| drains(seed, false) && !drains(seed, true);
-    assert_eq!((0..200).into_par_iter().filter(is_held).collect::<Vec<_>>(), [0; 0]);
+    (0..200).into_par_iter().filter(|&seed| drains(seed, false) && !drains(seed, true)).collect()
+}
+
+#[test]
+fn a_chunk_that_never_comes_holds_no_later_scan_back_that_the_shares_have_room_for() {
+    assert_eq!(held_behind_a_missing_chunk(0.25), [0; 0]);
+}
+
+/// journal/bugs/scans-that-fit-can-gridlock.md. Once that is fixed, it demands none.
+#[test]
+fn known_bug_it_can_if_they_are_larger() {
+    assert_eq!(held_behind_a_missing_chunk(0.35), [11]);
+}
+
+/// Likewise.
+#[test]
+fn known_bug_some_scans_that_fit_do_not_drain() {
+    assert_eq!([1417, 1436].map(|seed| Night::new(seed, 0.7, true).drains()), [false; 2]);
 }
