@@ -236,3 +236,14 @@ Independent testing read three changes to `weir-sim/tests/room.rs`, each made af
 | The imager was made to read after 100 still ticks, since seed 408 stopped at 70% | The model was at fault: all six scans had fired, and the imager had lost 200 draws in a row. But the change also altered the workload. The imager is as it was again, and a night now counts as stopped only if no fired scan is left to read |
 | `a_chunk_that_never_comes…` lost its case of 35%, since seed 11 stopped | **That hid [a real gridlock](bugs/scans-that-fit-can-gridlock.md).** The case is back as the test of an open bug, which allows that seed and no other |
 | The control `without_the_reserve_some_do_not` went from 70% to 80% | It stays. Better turns drain all 500 nights at 70% without the reserve, and the main test gained 80%. It now rests on seed 372 alone, so it shows little: of 1,500 other nights at 80%, five stop with the reserve and five without |
+
+## The library's and the directory locks' changes, read independently
+
+| Change | Verdict |
+|---|---|
+| `a_writer_holds_nothing_back_once…` is gone | Sound. Its demands were on a buffer that no longer exists. A killed writer's files must still fail, and `seeded_streams…` compares what streams leave with a plain file's. The kill is no longer of a streamed file, nor through stdio |
+| `a_reader_that_renames_and_changes…` | Stricter for `read_only`, since it demands the bytes. It drops the two other rules, where the old test demanded only the absence of a buffer |
+| `a_follower_waits_only…` and `a_ring_does_not_count…` | As strict on answers. **Neither shows that a ring was lent,** so both would pass on the mount alone. The second's "not freed" is shown by the next reader's success, as before |
+| `a_mapped_file_cannot_be_changed_through_a_descriptor…` accepts `ENODEV` | As strict on safety: a store that succeeds still fails it, and so do changed bytes. **It is wider than it need be,** since it accepts `ENODEV` on any kernel |
+| `a_directorys_lock_is_refused_without…`, `so_is_one…`, and those of `calls locks` and `handles shelf` | As strict, for a weaker feature. Each demands the refusal and the task's failure, and two demand an unchanged counter. Programs whose updates took turns without the library now fail, as the changelog says |
+| `a_task_fails_for_such_a_lock_though_it_uses_no_name` | **Less strict.** It waits until polling has found the lock. Its predecessor demanded `ESTALE` for the second of two holders that update an open file, however quick they were. No test now has two such holders that let go between two looks. Run once by hand, the second still got `ESTALE` |

@@ -42,4 +42,9 @@ On this VM a system call that does nothing takes 250 ns. A call beside threads m
 A raw `dup2` or `close`, made while another thread is inside `read` or `write` on that descriptor, can come between the mark and the claim. The call then finds a strange offset or a closed ring, sees by the inode that its file has changed, and fails with `EBADF`.
 It may have moved the new file's offset. It would not notice if the new file were at the very same offset and the server had yet to hear of the change.
 
+Independent testing showed the first: 200 raw `dup2` calls between two files gave up to 11,858 errors, each with a gap in a file, since the ring stayed open until the server had heard. The first error now closes it. No call that succeeded was lost, in 600,000.
+The same program had no error with the C library's `dup2`.
+
+It also showed that `_exit` or `exec` beside a writing thread fails the file if more is written through that descriptor, in 16 of 48 runs. With nothing written afterwards, none of 48 failed.
+
 A follower whose offset another process moves during its claim may wait for its writer with its signals held.

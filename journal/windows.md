@@ -20,6 +20,8 @@ So unlike a mapping it needs no `read_only`, and it is the default. Threads read
 
 A request costs about as much as copying 64 KiB. So a handle gets a window once it has made that many requests, which at worst doubles what it has spent, or at once if the copy exists already.
 
+A program under `RLIMIT_AS` gets none. Independent testing showed that the mapping made its next allocation fail.
+
 For `until-read`, each call notes its range in the ring before it counts. The server adds those up when the ring closes, which is before any `close` returns. A gap of 4,096 bytes frees the file and one of 4,097 does not, as through the mount.
 
 On Linux 6.1 such a file got no window, and the mount gave the right bytes. A window's own gain has not been timed.
@@ -36,4 +38,4 @@ After three equal steps, a handle asks for the next reads of that size and step.
 ## Containers
 
 The library opens a server's memory through `/proc`. Where that does not show the server, it now asks through an abstract socket. Each side checks the other's user, and the server answers only a process that has used its mount,
-so that one container cannot guess its way to another's rings. A container with a network of its own as well still uses the mount.
+so that a container without the mount cannot guess its way to another's rings. Independent testing got nothing as another user, even one that had read through the mount. A container with a network of its own as well still uses the mount.

@@ -16,3 +16,5 @@ when the ring closes. If it is still set at the handle's last close, and somethi
 **Cost.** Such a program's file can fail where a disk would have kept it. `weir run --no-preload` avoids that.
 
 **Open.** A raw exit beside a writing thread fails the file, and a bad buffer gives `SIGSEGV`. A disk does neither, so both are among the known issues. `open calls::a_write_from_a_bad_buffer_gives_an_error` shows the second. The first needs an exit between two of the library's instructions.
+
+**Since 0.12.0** only `exit` waits. `_exit` and `exec` count as a raw exit, and [an inherited descriptor](../rings-beside-threads.md) has no ring for `write` beside threads.

@@ -64,6 +64,12 @@ impl Memory {
         self.address
     }
 
+    /// Whether a ring's program may still have it mapped. The kernel drops its lock with its mapping.
+    pub fn is_mapped(&self) -> bool {
+        self.ring().header.is_locked.load(SeqCst) == 0
+            || sys::Lock::exclusive(0, 0).meets_another(self.file.as_raw_fd())
+    }
+
     pub fn ring(&self) -> Ring<'_> {
         // SAFETY: the mapping is longer than a header, and lives as long as `self`.
         unsafe { Ring::at(self.map.as_mut_ptr(), self.map.len()) }

@@ -148,6 +148,8 @@ pub struct Header {
     pub(crate) tender: AtomicU32,
     pub log: Log,
     pub window: Window,
+    /// Not 0 if the program's mapping holds a lock, which that of an older library does not.
+    pub(crate) is_locked: AtomicU32,
 }
 
 impl Header {

@@ -99,7 +99,10 @@ pub(crate) fn file_type(kind: FileKind) -> FileType {
     }
 }
 
-pub(crate) fn open_flags(opened: &Opened) -> FopenFlags {
+pub(crate) fn open_flags(call: &Call, opened: &Opened) -> FopenFlags {
+    if let Ok(handle) = call.fs.handles.get(opened.handle) {
+        handle.flushes.store(opened.flushes, std::sync::atomic::Ordering::Relaxed);
+    }
     let mut flags = FopenFlags::empty();
     flags.set(FopenFlags::FOPEN_DIRECT_IO, opened.direct);
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.keep_cache);

@@ -235,7 +235,7 @@ impl Filesystem for Edge {
                 drop(setattr::drop_set_ids(&call, &handle.file.named).await);
             }
             replies::opened(&call, Access(flags.0), reply, opened, |reply, opened| {
-                reply.opened(FileHandle(opened.handle), open_flags(&opened));
+                reply.opened(FileHandle(opened.handle), open_flags(&call, &opened));
             });
         });
     }
@@ -250,7 +250,7 @@ impl Filesystem for Edge {
             let created = stale::noted_open(&call, parent.0, created).await;
             replies::opened(&call, Access(flags.0), reply, created, |reply, (found, opened)| {
                 let attr = replies::file_attr(&call, found.attributes, Some(found.fuse_ino));
-                let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));
+                let (handle, flags) = (FileHandle(opened.handle), open_flags(&call, &opened));
                 reply.created(NO_CACHING, &attr, Generation(0), handle, flags);
             });
         });

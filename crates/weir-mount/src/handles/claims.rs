@@ -48,6 +48,7 @@ impl Claims {
             claim.is_open()
                 && (claim.writer.pid != tid || weir_process::has_other_threads(tid))
                 && claim.writer.life.is_running()
+                && claim.flow.is_mapped()
         };
         self.0.lock().iter().any(is_open)
     }

@@ -45,6 +45,8 @@ pub(crate) struct Handle {
     pub may_write: bool,
     /// It had `O_APPEND` when it last wrote, or else when it was opened.
     pub appends: AtomicBool,
+    /// The kernel has been told to send a FLUSH for each `close`.
+    pub flushes: AtomicBool,
     pub position: Position,
     pub claims: Claims,
     pub redirection: Redirection,
@@ -152,7 +154,7 @@ pub(crate) struct Reader {
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.
     pub is_direct: bool,
-    /// A ring would be faster than the mount, and the server hears of each `close`.
+    /// A ring would be faster than the mount.
     pub suits_a_ring: bool,
     /// How many of its reads the mount has answered.
     pub requests: AtomicU64,
@@ -176,6 +178,7 @@ impl Handle {
             may_read: false,
             may_write,
             appends: false.into(),
+            flushes: false.into(),
             position: Position::default(),
             claims: Claims::default(),
             redirection: Redirection::default(),

@@ -94,7 +94,8 @@ pub(crate) async fn lend_ring(
     }
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
-    let is_fit = offset < MAX_OFFSET && !handle.uring.is_doubted();
+    // Only a FLUSH keeps a ring from serving the next file that gets the descriptor's number.
+    let is_fit = handle.flushes.load(Relaxed) && offset < MAX_OFFSET && !handle.uring.is_doubted();
     if uid != fs.owner.0 || !is_fit || !handle.mappings_ahead().is_empty() {
         return None;
     }

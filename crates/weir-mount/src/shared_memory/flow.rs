@@ -79,6 +79,11 @@ impl Flow {
         self.space.ring()
     }
 
+    /// An `exec` ends this, and with it every call that was under way.
+    pub fn is_mapped(&self) -> bool {
+        self.space.memory.is_mapped()
+    }
+
     /// What the server moves at once, and what a fast program moves before it wakes the server.
     pub fn batch_bytes(&self) -> u64 {
         MAX_BATCH_BYTES.min(self.ring().capacity() / 2)

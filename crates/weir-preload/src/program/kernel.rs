@@ -108,12 +108,22 @@ pub fn plain_access(fd: c_int) -> Option<(bool, bool)> {
     const APPEND_SYNC: usize = O_APPEND | 0o10000;
     const ASYNC: usize = 0o20000;
     const RLIMIT_FSIZE: usize = 1;
+    let flags = fcntl(fd, F_GETFL, 0).filter(|flags| flags & ASYNC == 0)?;
+    let may_write = flags & APPEND_SYNC == 0 && is_unlimited(RLIMIT_FSIZE);
+    Some((matches!(flags & ACCESS_MODE, 0 | 2), may_write && matches!(flags & ACCESS_MODE, 1 | 2)))
+}
+
+/// Under `ulimit -v`, a whole file's mapping would take what the program needs.
+pub fn has_addresses_to_spare() -> bool {
+    const RLIMIT_AS: usize = 9;
+    is_unlimited(RLIMIT_AS)
+}
+
+fn is_unlimited(resource: usize) -> bool {
     let mut limit = [0u64; 2];
     // SAFETY: the call only fills in `limit`.
-    let _ = unsafe { call(sys::GETRLIMIT, [RLIMIT_FSIZE, &raw mut limit as usize]) };
-    let flags = fcntl(fd, F_GETFL, 0).filter(|flags| flags & ASYNC == 0)?;
-    let may_write = flags & APPEND_SYNC == 0 && limit[0] == u64::MAX;
-    Some((matches!(flags & ACCESS_MODE, 0 | 2), may_write && matches!(flags & ACCESS_MODE, 1 | 2)))
+    let _ = unsafe { call(sys::GETRLIMIT, [resource, &raw mut limit as usize]) };
+    limit[0] == u64::MAX
 }
 
 pub fn appends(fd: c_int) -> bool {
@@ -209,10 +219,11 @@ pub fn map_private(bytes: usize) -> Option<*mut u8> {
     map([0, bytes, READ_WRITE, PRIVATE_ANONYMOUS, usize::MAX, 0], WIPE_ON_FORK)
 }
 
-/// A server's memory, which a forked child does not inherit.
+/// A server's memory, which a forked child does not inherit. A lock shows the server that it is mapped.
 pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
     let (fd, access) = (open_shared(address, writable)?, if writable { READ_WRITE } else { READ });
-    let base = map([0, address.bytes as usize, access, SHARED, fd as usize, 0], DONT_FORK);
+    let map = |()| map([0, address.bytes as usize, access, SHARED, fd as usize, 0], DONT_FORK);
+    let base = sys::Lock::shared(0, 1).take(fd).and_then(map);
     close(fd);
     base
 }

@@ -104,7 +104,7 @@ impl Lease {
         }
         self.base = kernel::map_shared(address, true).unwrap_or_default();
         self.address = address;
-        self.ring().map(drop)
+        self.ring().map(|ring| ring.header.is_locked.store(1, Relaxed))
     }
 }
 
@@ -195,7 +195,8 @@ impl Stream {
             _ => Order::READS,
         };
         let needs_opener = self.writes && end.is_none() && claim.has_turn();
-        let kind = kind | Order::TAKES_WINDOW | if needs_opener { Order::NEEDS_OPENER } else { 0 };
+        let kind = kind | if kernel::has_addresses_to_spare() { Order::TAKES_WINDOW } else { 0 };
+        let kind = kind | if needs_opener { Order::NEEDS_OPENER } else { 0 };
         let order = Order { kind, offset, call_bytes, ..Order::default() };
         let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {

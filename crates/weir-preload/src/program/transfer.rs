@@ -13,7 +13,7 @@ use super::kernel::{self, Part};
 use super::originals::original::pread;
 use super::padding::Start;
 use super::slots::{self, Cursor, Stream};
-use super::turns::Turn;
+use super::turns::{Turn, is_changing};
 use crate::ring::Ring;
 use crate::sys;
 
@@ -75,6 +75,7 @@ impl Transfer {
                 // SAFETY: passed on to the caller.
                 Some(Outcome::Passed) => return unsafe { self.pass_on(ask_kernel) },
                 Some(Outcome::Replaced) => {
+                    slots::close_ring(fd);
                     sys::set_errno(sys::EBADF);
                     return -1;
                 }
@@ -248,7 +249,9 @@ impl Transfer {
     pub fn may_use(self, ring: Ring<'_>, runs_on: bool, claimed: &Claim) -> bool {
         let is_alone = super::has_one_thread() && ring.header.is_tended();
         let is_sure = claimed.has_turn() || self.offset.is_none() && runs_on && is_alone;
-        is_valid(ring) && (is_sure || kernel::is_marked(self.stream.fd))
+        // The duplicate of another marked file has the mark too.
+        let fd = self.stream.fd;
+        is_valid(ring) && (is_sure || !is_changing(fd) && kernel::is_marked(fd))
     }
 
     /// Waits until the ring has the bytes or the room, and returns how many to move.

@@ -50,7 +50,7 @@ impl Turn {
             turn.await_end();
         }
         turn.thread.store(sys::this_thread(), Relaxed);
-        if CHANGES[index].load(SeqCst) > 0 || CHANGES_TO_ALL.load(SeqCst) > 0 {
+        if is_changing(fd) {
             turn.end();
             return None;
         }
@@ -80,6 +80,11 @@ impl Turn {
             let _ = sys::futex_wait(&self.state, AWAITED, i64::MAX as u64);
         }
     }
+}
+
+/// While a `close` is under way, its number may mean another file, though its ring is still open.
+pub fn is_changing(fd: c_int) -> bool {
+    CHANGES[fd as usize % TURNS].load(SeqCst) > 0 || CHANGES_TO_ALL.load(SeqCst) > 0
 }
 
 /// Makes a call that seeks on a descriptor, closes it, or puts another file under its number.

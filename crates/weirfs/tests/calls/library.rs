@@ -26,6 +26,11 @@ fn a_signal_handlers_dup2_misplaces_no_write() {
 }
 
 #[test]
+fn a_duplicate_that_gets_a_closing_number_writes_to_its_own_file() {
+    assert_eq!(share(&after("true"), "reuse thread"), "0\n");
+}
+
+#[test]
 fn there_is_no_gap_below_an_offset_that_threads_share() {
     assert_eq!(share(&after("true"), "share thread"), "0\n");
 }

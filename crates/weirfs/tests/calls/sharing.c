@@ -1,6 +1,7 @@
 // rotate thread|handler: writes numbered records while dup2 switches files, and prints their count.
 // share thread|process: writes beside another writer, and prints how many reads below the offset had zeros.
 // reopen process [cached]: the same, and each read opens the file anew. It may go through the page cache.
+// reuse thread: threads write their own files through short-lived duplicates, and it prints how many files are wrong.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -69,7 +70,31 @@ static void hold_up(pid_t writer) {
   if (!fork()) usleep(50000), kill(writer, SIGCONT), _exit(0);
 }
 
+// A duplicate often gets a number that another thread is still closing.
+static void *write_through_duplicates(void *number) {
+  int file = make((long)number);
+  char letter = 'a' + (long)number, seen[ROUNDS * CALLS * 4];
+  off_t size = 0;
+  for (int round = 0; size < (off_t)sizeof seen - CALLS; round++) {
+    int copy = dup(file);
+    for (int calls = round % 3 ? 1 : CALLS / 4; calls--;) if (pwrite(copy, &letter, 1, size++) != 1) abort();
+    if (close(copy)) abort();
+  }
+  long is_wrong = pread(file, seen, sizeof seen, 0) != size;
+  while (!is_wrong && size--) is_wrong = seen[size] != letter;
+  return (void *)is_wrong;
+}
+
+static int reuse_numbers(void) {
+  pthread_t threads[3];
+  long wrong = 0;
+  for (long n = 0; n < 3; n++) pthread_create(&threads[n], 0, write_through_duplicates, (void *)n);
+  for (long n = 0, is_wrong; n < 3; n++) pthread_join(threads[n], (void **)&is_wrong), wrong += is_wrong;
+  return printf("%ld\n", wrong) < 0;
+}
+
 int main(int count, char **words) {
+  if (!strcmp(words[1], "reuse")) return reuse_numbers();
   int rotates = !strcmp(words[1], "rotate"), by_thread = !strcmp(words[2], "thread");
   shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   out = make(0);

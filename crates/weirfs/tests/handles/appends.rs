@@ -340,9 +340,7 @@ fn a_thread_that_a_raw_exit_ends_leaves_no_gap_unless_its_file_fails() {
 }
 
 /// The library meets the bad address once it has moved the offset.
-#[test]
-fn a_write_that_is_left_half_made_fails_its_file_only_if_more_follows() {
-    let source = r#"#include <signal.h>
+const HALF_WRITER: &str = r#"#include <signal.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -357,8 +355,19 @@ int main(void) {
     }
     return 3;
 }"#;
+
+#[test]
+fn a_write_that_an_exec_leaves_half_made_holds_up_no_reader() {
     let cluster = with_library();
-    let program = compile(&cluster, source);
+    let exec = r#"execlp("sh", "sh", "-c", "uniq last >&3; true", NULL)"#;
+    let program = compile(&cluster, &HALF_WRITER.replace("syscall(SYS_exit_group, 0)", exec));
+    assert_eq!(cluster.task(0, "make", &format!("{program} 3>&1 > last")).succeeds(), "a line\n");
+}
+
+#[test]
+fn a_write_that_is_left_half_made_fails_its_file_only_if_more_follows() {
+    let cluster = with_library();
+    let program = compile(&cluster, HALF_WRITER);
     make(&cluster, &format!("{program} > last"));
     assert_eq!(look(&cluster, "uniq last"), "a line\n");
     let line = format!("{{ {program}; echo; }} > followed");

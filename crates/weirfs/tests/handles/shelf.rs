@@ -126,6 +126,22 @@ fn a_taken_descriptor_is_the_mounts_own() {
     task.exit().succeeds();
 }
 
+/// The server does not hear of such a file's `close`, so a ring would outlive it.
+#[test]
+fn a_taken_file_gives_no_bytes_of_the_last_that_had_its_number() {
+    let cluster = start();
+    let chunk = "printf \"chunk $n\"";
+    let padded = format!("{{ {chunk}; ((n > 9)) || printf %01000d 0 | tr 0 $n; }}");
+    make(&cluster, &fill("cal/s").replace(chunk, &padded));
+    let mut task = imager(&cluster, "cal/s");
+    task.run("def band(fd, at): os.lseek(fd, at, 0); return {os.read(fd, 1) for _ in range(400)}, is_taken(fd), os.close(fd)");
+    for n in 0..10 {
+        let band = format!("band(os.open('cal/s/{n}', O_RDONLY), {})", 7 + n % 2 * 400);
+        assert_eq!(task.ask(&band), format!("({{b'{n}'}}, True, None)"));
+    }
+    task.exit().succeeds();
+}
+
 #[test]
 fn files_are_opened_while_their_reader_waits_for_the_directory() {
     let cluster = start();

@@ -52,6 +52,17 @@ fn a_window_shows_its_tasks_change_and_what_a_lock_brings() {
 }
 
 #[test]
+fn no_copy_takes_the_addresses_of_a_program_under_a_limit() {
+    let cluster = cluster_with(&["a.whole"]);
+    let program = "import resource
+resource.setrlimit(resource.RLIMIT_AS, (1 << 40, 1 << 40))
+fd = os.open('a.whole', os.O_RDONLY)
+for n in range(5000): os.pread(fd, 50, n * n * 7919 % 5_000_000)
+print('weir-file' in open('/proc/self/maps').read())";
+    assert_eq!(run(&cluster, "r", program).succeeds(), "False\n");
+}
+
+#[test]
 fn a_copy_goes_once_its_file_is_closed() {
     let cluster = cluster_with(&["a.whole"]);
     let mut reader = run(&cluster, "r", "close_a_window('a.whole')");
