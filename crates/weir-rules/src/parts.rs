@@ -39,8 +39,21 @@ impl Pipeline {
         let Example::Found(member) = rule.path.example(&[]) else { return Ok(()) };
         let writer = self.file_rule(&output.expand(&rule.path, &member));
         let is_freed = match writer.and_then(|it| it.writer.as_deref()) {
-            _ if rule.any_version || rule.writer.as_deref() == Some(step) => true,
-            Some(writer) if writer == step => count == 1 || is_each_files_own(output, &rule.path),
+            _ if rule.writer.as_deref() == Some(step) => true,
+            Some(writer)
+                if writer == step && count > 1 && !is_each_files_own(output, &rule.path) =>
+            {
+                let outcome = match rule.any_version {
+                    true => "could be freed before they are read",
+                    false => "would stay for ever",
+                };
+                return Err(format!(
+                    "the rule for {} keeps its files until {output}, which only one part can write, so the \
+                     other parts' members {outcome}; write keep = \"until-read\" there",
+                    rule.path
+                ));
+            }
+            Some(writer) if rule.any_version || writer == step => true,
             Some(writer) => rule.is_reader(writer),
             None => true,
         };
@@ -124,5 +137,7 @@ mod tests {
         assert!(!until(r#""images/{1}""#, 1) && !until(r#""planes/{1}/0""#, 2));
         assert!(until(r#""planes/{1}/0""#, 1) && until(r#""planes/{1}/{2}""#, 2));
         assert!(until(r#""images/{1}", any_version = true"#, 2));
+        let of_a_plane = r#""planes/{1}/0", any_version = true"#;
+        assert!(until(of_a_plane, 1) && !until(of_a_plane, 2));
     }
 }

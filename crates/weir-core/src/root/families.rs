@@ -195,6 +195,14 @@ impl Root {
         let (node, floor) = (member.incarnation.node(), member.floor());
         let is_lost = |task: &TaskId| task.node.node() == node && task.node < floor;
         let (mut orphans, mut bereft) = (Vec::new(), Vec::new());
+        let heads = self.families.keys().copied().filter(is_lost);
+        // No scout sees to the sealed outputs of a head without a claim, so they pass for a branch's.
+        for head in Vec::from_iter(heads.filter(|&it| !self.holds_claim(it))) {
+            let Some(Family { members, .. }) = self.families.get_mut(&head) else { continue };
+            if let Some(own) = members.get_mut(&head).and_then(Option::take) {
+                members.insert(head.for_branch(), Some(own));
+            }
+        }
         for (&head, family) in &mut self.families {
             for task in Vec::from_iter(family.members.keys().copied().filter(is_lost)) {
                 self.steps.note_lost(&family.step, task);

@@ -77,9 +77,8 @@ impl Mount {
         let (fs, Kinship { head, step, launch, started, matched }) = (self.fs.clone(), kinship);
         let id = fs.node.start_branch(head).await?;
         let mut run = Run::new(&fs.node, &fs.scan_news, id, step.clone(), &launch, &started);
-        let of_nothing = || Work::new(id, step.clone(), Default::default(), "".into(), true).into();
         let is_part = run.part().is_some();
-        let work = run.work.get_or_insert_with(of_nothing);
+        let work = run.work.get_or_insert_with(|| Work::of_nothing(id, step.clone()));
         (work.claimant, work.is_by_hand) = (head, true);
         if let Some((version, is_file, target)) = matched {
             // A part's members are fixed before its command starts.

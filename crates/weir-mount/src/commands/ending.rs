@@ -13,7 +13,7 @@ use weir_fs::Host as _;
 use weir_fs::stores::Sealing;
 use weir_node::awaiting::WANTED_FOR;
 use weir_process::descriptors::is_standard_error;
-use weir_rules::{FileRule, Keep};
+use weir_rules::{FileCommit, FileRule, Keep};
 use weir_tasks::{Duty, Evidence, Life, Upshot};
 
 use crate::calls::caller::handed_marks;
@@ -22,15 +22,14 @@ use crate::commands::attempt::Outputs;
 use crate::commands::outcome::{
     await_unfinished, check_commits, has_failed_file, outlast_inputs, report, settle, shortened,
 };
-use crate::commands::parts::{Parts, TaskEnd};
+use crate::commands::parts::{LOCATED_AT_ONCE, Parts, TaskEnd};
 use crate::commands::redirected::{Held, Redirected, date_dirs, piped_results};
-use crate::commands::{fence, harvest, retry};
+use crate::commands::{fence, harvest, retry, share};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::run::First;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport};
-
-const LOCATED_AT_ONCE: usize = 64;
+use crate::tasks::work::Work;
 
 type Files = Vec<Arc<GrowingFile>>;
 
@@ -167,8 +166,21 @@ impl End {
         // Its other files must not commit first, since it will be run again. An attempt's never do.
         let is_well = is_well()
             && (state.work().is_some() || !has_failed_file(fs, state, self.growing_files()).await);
+        if is_well && self.found.harvest.is_some() && run.work.is_none() && self.writes_alone() {
+            run.late_work.get_or_init(|| Work::of_nothing(run.task, run.step.clone()));
+        }
         (self.found.lent, self.found.redirected) = (redirected.own.clone(), redirected);
         upshot(is_well)
+    }
+
+    /// Whether none of its files waits for another task, so that all can be sealed.
+    fn writes_alone(&self) -> bool {
+        let pipeline = self.task.fs.node.pipeline();
+        self.growing_files().iter().filter(|it| !it.is_deleted()).all(|growing| {
+            let commit = pipeline.file_rule(&growing.named.path()).map(|rule| &rule.commit);
+            !growing.is_shared()
+                && !matches!(commit, Some(FileCommit::After(_) | FileCommit::Closes(2..)))
+        })
     }
 
     async fn seal_stores(&self) -> Upshot {
@@ -200,7 +212,12 @@ impl End {
             self.fail_lent(&mishap);
             fs.growing_files.end_badly(state, mishap).await;
         }
-        fs.growing_files.clone().end_resting(state.clone()).await;
+        if state.work().is_some() {
+            // They cannot end before its success, so all are woken to be sealed.
+            state.resting_files().into_iter().for_each(|id| drop(fs.growing_files.get(id)));
+        } else {
+            fs.growing_files.clone().end_resting(state.clone()).await;
+        }
         self.found.files = self.growing_files();
         if let Some(outputs) = self.outputs() {
             outputs.seal(state, self.end.mishap()).await;
@@ -239,6 +256,8 @@ impl End {
                 state.fail(&format!("could not have its ranks' outputs noted: {refusal}"));
             }
         }
+        let own = share::own_inputs(&self.task, std::mem::take(&mut found.read));
+        found.read = self.task.while_member(own.map(Ok)).await.unwrap_or_default();
         if let Some((id, &version)) = run.id.clone().zip(run.version_at_id.get())
             && self.end == TaskEnd::Exited(0)
             && !found.side_inputs.is_empty()
@@ -259,9 +278,9 @@ impl End {
             || found.harvest.as_ref().is_some_and(|it| it.lacks_an_output);
         let has_result = found.harvest.as_ref().is_some_and(|it| it.has_result)
             || (has_inputs || is_branch) && self.has_result().await;
-        let Parts { fs, state, run, pid, .. } = &*self.task;
+        let Parts { fs, run, pid, .. } = &*self.task;
         // What it has shown may be a mere stamp, beside the result that it has printed.
-        if has_result && state.work().is_none() {
+        if has_result && run.work.is_none() {
             match piped_results(fs, &run.step, *pid).await {
                 Some(piped) => self.found.unfinished.extend(piped),
                 None => lacks_an_output = true,
@@ -443,7 +462,7 @@ impl End {
             drop(self.task.while_member(spared.succeeded(&fs.node)).await);
         }
         // No scout sees to what a lost run of this task has spared.
-        if state.work().is_none() && run.spared.is_some() && !state.identity.is_repeat {
+        if run.work.is_none() && run.spared.is_some() && !state.identity.is_repeat {
             let (node, step) = (fs.node.clone(), run.step.clone());
             let key = state.identity.attempt.map(|it| it.key);
             fs.runtime.spawn(async move { node.sweep_spared(&step, key).await });
@@ -465,7 +484,7 @@ impl End {
             self.found.report.advice = self.task.while_member(advice).await.ok().flatten();
         }
         let failure = (!self.life.is_well()).then(|| self.ending(self.end).cause);
-        run.timing.ended(failure, state.work().map(|work| &work.path));
+        run.timing.ended(failure, run.work.as_ref().map(|work| &work.path));
         // A provisional success may wait all night.
         (self.found.files, self.found.lent) = Default::default();
         Upshot::Done

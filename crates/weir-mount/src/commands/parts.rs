@@ -9,6 +9,8 @@ use crate::fs::Fs;
 use crate::tasks::run::Run;
 use crate::tasks::task::TaskState;
 
+pub(super) const LOCATED_AT_ONCE: usize = 64;
+
 /// How a task's command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TaskEnd {

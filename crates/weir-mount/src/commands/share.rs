@@ -1,9 +1,13 @@
-//! A part's wait for its members, which comes before its command.
+//! A part's wait for its members, which comes before its command, and what its success may free.
 
-use weir_core::Refusal;
+use std::collections::{HashMap, HashSet};
+
+use futures_util::{StreamExt, stream};
+use weir_core::{DirView, GenId, Name, Refusal};
+use weir_fs::Host as _;
 use weir_node::scout::{Fresh, NoShare, await_share};
 
-use crate::commands::parts::Parts;
+use crate::commands::parts::{LOCATED_AT_ONCE, Parts};
 
 /// Does nothing for a task that is no part. After an error, the task has failed.
 pub(super) async fn obtain(task: &Parts) -> Result<(), Refusal> {
@@ -36,4 +40,37 @@ pub(super) async fn obtain(task: &Parts) -> Result<(), Refusal> {
     run.gatherer.is_given(share.dir, &share.names);
     run.share.get_or_init(|| share);
     Ok(())
+}
+
+/// Leaves out of what a part has `read` all that other parts may still need: whatever lies in a directory that is
+/// shared out, and is not its own member. A look at a small file's header reads all of it.
+pub(super) async fn own_inputs(task: &Parts, read: Vec<GenId>) -> Vec<GenId> {
+    let Parts { fs, state, run, .. } = task;
+    let Some(share) = run.share.get().filter(|_| !read.is_empty()) else { return read };
+    let ids_of_members = |view: &DirView| {
+        let entries = Vec::from_iter(share.names.iter().filter_map(|name| view.get(name)));
+        let all = entries.iter().flat_map(|it| it.generations().chain(it.store()));
+        HashSet::<_>::from_iter(all.map(|it| it.id))
+    };
+    let members = &fs.node.look(share.dir, ids_of_members).await;
+    let stores =
+        &HashMap::<_, _>::from_iter(state.stores.read().into_iter().map(|(at, id)| (id, at)));
+    let is_own = |path: Name| {
+        let above = || path.ancestors().map(Name::from);
+        let is_split =
+            |dir: Name| dir == share.part.dir || state.work().is_some_and(|it| it.matches(&dir));
+        above().any(|it| share.has(&it))
+            || share.part.count == 1 && path.is_within(&share.part.dir)
+            || !above().any(is_split)
+    };
+    let keep_if_own = |id| async move {
+        let is_kept = members.contains(&id)
+            || match stores.get(&id) {
+                Some(path) => is_own(path.clone()),
+                None => fs.node.locate(id).await.is_some_and(|it| is_own(it.path)),
+            };
+        is_kept.then_some(id)
+    };
+    let kept = stream::iter(read).map(keep_if_own).buffered(LOCATED_AT_ONCE);
+    kept.filter_map(std::future::ready).collect().await
 }

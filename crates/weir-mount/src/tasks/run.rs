@@ -43,6 +43,8 @@ pub(crate) struct Run {
     pub earlier: Option<Box<Earlier>>,
     /// Set if it is an attempt of `weir work`.
     pub work: Option<Box<Work>>,
+    /// Set at the end of any other task that has ranks. From then on its outputs wait for its success too.
+    pub late_work: OnceLock<Box<Work>>,
     /// Set before its command starts, if its id names a part.
     pub share: OnceLock<weir_node::scout::Share>,
     /// Set if it is no attempt, and its id is the path of something that workers may take for a match.
@@ -124,6 +126,7 @@ impl Run {
             command: launch.command.clone(),
             earlier: launch.id.is_some().then(|| Earlier::of(started).into()),
             work,
+            late_work: OnceLock::new(),
             share: OnceLock::new(),
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),

@@ -239,9 +239,10 @@ impl TaskState {
         }
     }
 
-    /// If it is an attempt of `weir work`, or a branch.
+    /// If it is an attempt of `weir work`, a branch, or a head whose command has ended well.
     pub fn work(&self) -> Option<&Work> {
-        self.run.as_ref()?.work.as_deref()
+        let run = self.run.as_ref()?;
+        run.work.as_ref().or(run.late_work.get()).map(|work| &**work)
     }
 
     /// Whether it has ranks, or is made of some.

@@ -72,6 +72,11 @@ impl Work {
         }
     }
 
+    /// For a task that has no match, and whose outputs are to commit as an attempt's do.
+    pub fn of_nothing(task: TaskId, step: Arc<str>) -> Box<Self> {
+        Self::new(task, step, Name::default(), "".into(), true).into()
+    }
+
     /// Whether its step would take something at `path` for a match.
     pub fn matches(&self, path: &Name) -> bool {
         let pattern =

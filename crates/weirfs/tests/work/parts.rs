@@ -301,6 +301,25 @@ fn a_part_whose_arguments_are_too_long_is_given_up() {
 }
 
 #[test]
+fn a_part_frees_nothing_of_another_that_it_has_looked_at() {
+    for reader in ["", "weir run --join --"] {
+        let cluster = Cluster::start(WEIR, &rules(SIX));
+        write(&cluster, 0, "a b c d e f");
+        let look = format!(
+            "[ $part != 0 ] || {} head -qn1 cal/1/*.vis > /dev/null; [ $part = 0 ] || await go",
+            reader.replace("weir", WEIR)
+        );
+        let worker = imager(&cluster, 1, 2, &look);
+        await_notes(&cluster, "runs", 1);
+        let own = format!("cal/1/{}", runs(&cluster)["1/0"][0].1[0]);
+        wait_until("the first part's members to be freed", || is_freed(&cluster, &own));
+        release(&cluster, "go");
+        end(&cluster, [worker], 0);
+        assert_imaged(&cluster, 2, "a b c d e f");
+    }
+}
+
+#[test]
 fn what_cannot_work_is_refused_at_the_start() {
     let summed = rules(SIX).replace(r#""until-read""#, r#"{ until = "planes/{1}/0" }"#);
     let cluster = Cluster::start(WEIR, &summed);

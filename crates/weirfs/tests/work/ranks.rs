@@ -233,6 +233,44 @@ fn so_does_the_tasks_own_node() {
     is_struck_among_their_commits(0);
 }
 
+/// The same for a task that is no attempt, as soon as one of its own outputs has committed.
+fn is_struck_among_its_own_commits(victim: usize) {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(4).start();
+    cluster.task(0, "prepare", "mkdir -p out/{0..7}").succeeds();
+    let line = "rank 3 'echo 1 > out/0/rank'; for n in {1..1200}; do echo 1 > out/$((n % 8))/$n; done; note written";
+    let _task = head(&cluster, line);
+    await_notes(&cluster, "written", 1);
+    cluster.task(2, "check", "read -r < out/1/1").succeeds();
+    cluster.kill(victim);
+    assert_eq!(read(&cluster, 2, "out/*/*"), "1\n".repeat(1201));
+    cluster.wait_status("its success to stand", |status| {
+        let mut steps = status.more["steps"].as_array().into_iter().flatten();
+        steps.any(|it| it["name"] == "image" && it["succeeded"] == 1)
+    });
+}
+
+#[test]
+fn a_plain_tasks_own_outputs_do_not_commit_without_a_lost_ranks() {
+    is_struck_among_its_own_commits(3);
+}
+
+#[test]
+fn nor_in_part_if_its_own_node_is_lost() {
+    is_struck_among_its_own_commits(0);
+}
+
+#[test]
+fn a_plain_tasks_own_output_frees_what_its_ranks_have_opened() {
+    let rules = r#"files = [
+        { path = "in/*", writer = "cal", readers = ["image"], keep = { until = "img/{1}" } },
+        { path = "img/*", writer = "image" },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "cal", "mkdir in img; echo a > in/1").succeeds();
+    head(&cluster, "rank 1 'cat in/1' | cat > img/1").succeeds();
+    wait_until("the freeing", || weir_testkit::operator::is_freed(&cluster, "in/1"));
+}
+
 #[test]
 fn a_worker_runs_mpirun_again_without_a_node_that_is_killed() {
     let cluster =

@@ -254,10 +254,20 @@ impl Root {
 
     /// Not if another task has taken its claim over, or what it has read has had a success.
     fn may_succeed(&self, task: TaskId, end: Option<&AttemptEnd>) -> bool {
-        self.queues.0.values().any(|queue| {
-            let opened = end.and_then(|end| end.opened.as_ref());
-            queue.key_of(task).is_some_and(|key| opened.is_none() || queue.done.get(&key) != opened)
-        })
+        let opened = end.and_then(|end| end.opened.as_ref());
+        // A task with ranks seals its outputs though it has no match.
+        let is_of_no_match = opened.is_none()
+            && self.families.contains_key(&task)
+            && self.steps.launch_of(task).is_some_and(|(.., launch)| launch.claim.is_none());
+        is_of_no_match
+            || self.queues.0.values().any(|queue| {
+                let key = queue.key_of(task);
+                key.is_some_and(|key| opened.is_none() || queue.done.get(&key) != opened)
+            })
+    }
+
+    pub(super) fn holds_claim(&self, task: TaskId) -> bool {
+        self.queues.0.values().any(|queue| queue.key_of(task).is_some())
     }
 
     /// Comes after every request that has taken effect.
