@@ -22,7 +22,7 @@ from promises.double_faults import DOUBLE_KINDS, DoubleFaults
 from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
-from promises.load.declared import Awaited, Mirror, Sealed, Until
+from promises.load.declared import Awaited, Log, Mirror, Sealed, Until
 from promises.load.filling import Filled
 from promises.load.freeing import Evidence, Harvest
 from promises.load.handles import OldHandle
@@ -32,13 +32,16 @@ from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
 from promises.load.order import Relink, Successor
 from promises.load.overflow import Cellar, inspect_overflow
+from promises.load.parts import Parts
 from promises.load.races import Race, Stream
+from promises.load.ranks import Ranks
 from promises.load.round import HANG_SECONDS, Round, World, start
 from promises.load.rules import MEMORY, pipeline
 from promises.load.sharing import Ledger, Registers, Swap
 from promises.load.short import Straggler
 from promises.load.steps import Scan, Steps
 from promises.load.stopping import Astray, Helper, Patient, Stopped
+from promises.load.stores import Sets
 from promises.load.wide import Wide
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
@@ -101,6 +104,12 @@ SCENARIOS: list[type[Round]] = [
     Evidence,
     Drift,
     Sealed,
+    Parts,
+    Ranks,
+    Ranks,
+    Sets,
+    Sets,
+    Log,
 ]
 
 

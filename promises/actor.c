@@ -390,6 +390,13 @@ static int remove_tree(const char *name) {
     return rmdir(name) ? errno : 0;
 }
 
+/* Leaves the task's name in `file`, outside the mount, for the launcher of its ranks. It then waits until that is removed. */
+static int do_launch(void) {
+    if (symlink(getenv("WEIR_TASK") ?: "", text("file"))) return errno;
+    for (struct stat status; !lstat(text("file"), &status);) rest(10000);
+    return 0;
+}
+
 static void *idle(void *nothing) { return pause(), nothing; }
 
 /* Starts a thread that does nothing, and takes no signal. */
@@ -419,6 +426,7 @@ static int perform(void) {
     if (IS("outlive")) return do_outlive();
     if (IS("mask") || IS("linger")) return do_linger();
     if (IS("thread")) return do_thread();
+    if (IS("launch")) return do_launch();
     if (IS("hoard")) return do_hoard();
     if (IS("survey")) return do_survey();
     if (IS("fallocate")) return CALL(fallocate(fds[slot], 0, number("off"), number("len"))) ? errno : 0;

@@ -178,15 +178,15 @@ class Cluster:
             raise RuntimeError(f"weir status: {errors}")
         return dict(json.loads(output))
 
-    def start(self, node: Node) -> None:
+    def start(self, node: Node, *flags: str) -> None:
         node.gone = None
-        words = ["node", "--name", node.name]
+        words = ["node", "--name", node.name, *flags]
         with open(f"{self.folder}/logs/{node.name}.log", "ab") as log:
             node.server = subprocess.Popen([*node.inside, self.weir, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         node.pid, node.pidfd = node.server.pid, os.pidfd_open(node.server.pid)
 
     def adopt(self) -> None:
-        """Learns the processes that `weir up` started."""
+        """Learns the processes that `weir up` or a supervisor started."""
         pids = {node["name"]: node["pid"] for node in self.status()["nodes"]}
         for node in self.nodes:
             if pids[node.name]:

@@ -3,6 +3,7 @@
 import os
 import resource
 import signal
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from promises.load.filling import Filled
 from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
 from promises.load.overflow import Flood
+from promises.load.restarts import Revived
 from promises.load.round import Round
 from promises.nemesis import RETIRING, TOLD_OF_CRASH, TOLD_OF_SILENCE
 from promises.record import now
@@ -179,6 +181,40 @@ class Troubles(Faults):
             self.cluster.start(node)
         self.episode["lifted"] = now()
         case.end(other, ready)
+
+    def fault_kill_supervised(self) -> None:
+        """A server is put under a supervisor, crashes twice, and is then stopped on purpose, which must end the supervisor too."""
+        node, other = self.choose(2)
+        self.hurt([node], unmounts=True)
+        node.signal(signal.SIGTERM)
+        node.ended(60)
+        self.cluster.start(node, "--supervise")
+        supervisor = node.server
+        for _ in range(2):
+            if not self.await_spare():
+                return
+            self.cluster.adopt()
+            self.world.shunned = set()
+            case = Revived(self.world, f"revived/{now()}")
+            time.sleep(max(0, case.begin(node) - now()))
+            struck = now()
+            self.cluster.kill(node)
+            node.gone = None
+            case.end(other, struck)
+        if self.await_spare() and supervisor:
+            self.cluster.adopt()
+            node.signal(signal.SIGTERM)
+            try:
+                supervisor.wait(60)
+            except subprocess.TimeoutExpired:
+                self.world.note("gave_up", t=now(), what=f"the end of {node.name}'s supervisor")
+            self.cluster.start(node)
+
+    def fault_restart(self) -> None:
+        """`weir restart` may make a node's programs wait, and fails none of its tasks."""
+        [node] = self.choose()
+        self.hurt([node], "slowed")
+        self.command("restart", node.name)
 
     def while_filling(self, strike: Callable[[Node], object]) -> None:
         """It strikes a node that is filling several directories. Rivals come to half of them just afterwards."""

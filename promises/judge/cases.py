@@ -3,12 +3,22 @@
 from collections import defaultdict
 
 from promises.judge.history import History, name_of
-from promises.record import Json
+from promises.record import NEVER, Json
 
 
 def holds(read: Json, write: Json) -> bool:
     """Whether a read gave just what this write wrote, and then its end."""
     return read.get("err") == 0 and "bad" not in read and read["runs"] == [[write["id"], 0, write["len"]]]
+
+
+def gets(task: Json) -> list[Json]:
+    return [each for each in task["ops"] if each["op"] == "get" and "err" in each]
+
+
+def exited_0(task: Json) -> float:
+    """When its program began to exit with 0."""
+    last = task["ops"][-1]
+    return float(last.get("t0", NEVER)) if last["op"] == "exit" and not last["status"] else NEVER
 
 
 def outcome(read: Json) -> str:
@@ -53,6 +63,17 @@ class Cases(History):
 
     def claim(self, promise: str, held: object, story: Story, why: str) -> None:
         self.expect(promise, held, story.facts, f"{story.facts['kind']} {story.facts['case']}: {why}")
+
+    def sound_reads(self, story: Story, role: str) -> list[Json]:
+        """The reads of these tasks whose errors no fault excuses."""
+        if any(fault.get("may_lose") for fault in self.during(story.facts["t0"], story.facts["t1"])):
+            return []
+        return [
+            read
+            for task in story.all(role)
+            if not self.excused(task) and not any(fault.get("may_hide") for fault in self.during(task["t0"], task["t1"]))
+            for read in gets(task)
+        ]
 
     def works(self, promise: str, story: Story, *roles: str) -> None:
         """With no fault to excuse it, these tasks and commands succeed."""

@@ -14,16 +14,20 @@ from promises.judge.history import JUDGED_APART
 from promises.judge.moving import Moving
 from promises.judge.order import Order
 from promises.judge.overflow import Overflow
+from promises.judge.parts import Parts
+from promises.judge.ranks import Ranks
 from promises.judge.reads import Reads
+from promises.judge.restarts import Restarts
 from promises.judge.short import Short
 from promises.judge.stopping import Stopping
+from promises.judge.stores import Stores
 from promises.judge.verdict import Verdict
 from promises.judge.wide import Wide
 
 
 class Checker(
     Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Moving, Short, Overflow, Stopping, Wide, Copies,
-    Filling, Freeing, Order,
+    Filling, Freeing, Order, Parts, Ranks, Restarts, Stores,
 ):
     def judge(self) -> Verdict:
         for task in self.tasks:

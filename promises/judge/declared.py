@@ -1,6 +1,6 @@
 """Rules for the cases of load/declared.py."""
 
-from errno import EACCES, ENOENT
+from errno import EACCES, EIO, ENOENT
 
 from promises.judge.cases import Story, holds, outcome
 from promises.judge.history import named
@@ -37,6 +37,18 @@ class Declared(Nights):
         for opening in story.reads("meddler"):
             fair = opening["err"] == EACCES or opening["err"] and not story.calm
             self.claim("sealed", fair, story, f"a reader's open of {opening['path']} with {opening['flags']} gave {outcome(opening)}")
+
+    def case_log(self, story: Story) -> None:
+        self.works("log", story, "other")
+        synced = story.facts["synced"]
+        for read in (each for each in story.reads("other") if each["err"] == 0):
+            several = any(fault.get("several") for fault in self.during(story.facts["t0"], story.facts["t1"]))
+            enough = several or synced["len"] <= read["n"]
+            fair = enough and read["n"] <= 2 * synced["len"] and (read["n"] < 4 or holds(read, {**synced, "len": read["n"]}))
+            self.claim("log", fair, story, f"{synced['len']} bytes were synced, and the failed {read['path']} gave {outcome(read)}")
+        for read in story.reads("listed"):
+            fair = read["err"] == EIO or read["err"] and not story.calm
+            self.claim("log", fair, story, f"the failed {read['path']} gave a listed reader {outcome(read)}")
 
     def case_mirror(self, story: Story) -> None:
         self.works("store", story, "saved")

@@ -1,4 +1,4 @@
-"""Cases of what the pipeline file declares: waits, `until`, `read_only` and stores. judge/declared.py has their rules."""
+"""Cases of what the pipeline file declares: waits, `until`, `read_only`, `diagnostic` and saved folders. judge/declared.py has their rules."""
 
 import glob
 import os
@@ -85,6 +85,20 @@ class Sealed(Case):
         self.act("mapper", [self.get(path, ways="mr"), EXIT], node, "mapper", version=1)
         time.sleep(1)
         return {"writes": writes}
+
+
+class Log(Case):
+    """A task syncs some of a `diagnostic` file, writes more, and fails. A listed reader and another then read it."""
+
+    def story(self) -> Json | None:
+        path, synced = f"{self.top}/f.log", self.write()
+        more = {**synced, "off": synced["len"]}
+        writer = self.act("writer", [op("open", path=path, flags="wct"), synced, op("fsync"), more, self.doom()])
+        if writer["ops"][2].get("err") != 0:
+            return None
+        self.act("other", [self.get(path), EXIT])
+        self.act("listed", [self.get(path), EXIT], step="viewer")
+        return {"synced": synced}
 
 
 class Mirror(Case):

@@ -5,6 +5,7 @@ FIXED_BYTES = 2 * MIB
 CASE_BYTES = 64 * KIB
 SCAN_FILES = 4
 WIDE_FILES = 40
+SHARED_FILES, PARTS = 8, 3
 STEP_TASKS = 3
 ATTEMPTS = 3
 AT_LEAST, DEADLINE = 3, 1
@@ -26,7 +27,7 @@ RAW = {
 
 def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     def rule(table: str, path: str, commit: str, more: str = "") -> str:
-        more += f"\ncopies = {copies}" * (table == "files" and copies != 2)
+        more += f"\ncopies = {copies}" * ((table == "files" or "store = true" in more) and copies != 2)
         return f'[[{table}]]\npath = "{path}"\ncommit = {commit}\n{more}\n\n'
 
     save, count = f'save_to = "{saved}"', f'{{ files = {SCAN_FILES}, matching = "*.vis" }}'
@@ -86,6 +87,15 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "short/*/*.vis", '"exit"', beams) + rule("files", "made/*/*", '"exit"', save)
     text += rule("directories", "short/*", count, f'{beams}\nat_least = {AT_LEAST}\ndeadline = "{DEADLINE}s"')
     text += rule("files", "wide/*/*.vis", '"exit"', beams) + rule("directories", "wide/*", f'{{ files = {WIDE_FILES}, matching = "*.vis" }}', beams)
+    shared = 'writer = "sharer"\nreaders = ["parter"]'
+    text += rule("files", "parts/*/*.vis", '"exit"', f'{shared}\nkeep = "until-read"')
+    text += rule("directories", "parts/*", f'{{ files = {SHARED_FILES}, matching = "*.vis" }}', shared)
+    text += rule("files", "planes/*/*.plane", '"close"', 'writer = "parter"')
+    text += rule("files", "case/*/*.plane", '"close"', 'writer = "ranked"')
+    text += rule("files", "case/*/*.log", '"exit"', 'readers = ["viewer"]\ndiagnostic = true')
+    text += rule("directories", "sets/*/*.ms", '"maker"', f'writer = "setter"\nreaders = ["viewer"]\nstore = true\n{save}')
+    text += f"[steps.parter]\nattempts = {ATTEMPTS}\n\n"
+    text += "".join(f'[steps.{name}]\nretry = "clean"\n\n' for name in ("setter", "flagger"))
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += '[steps.drifter]\nattempts = 2\nretry = "clean"\n\n'

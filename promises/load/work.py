@@ -32,6 +32,7 @@ class Worked(Case):
     each: str
     script: str
     records: str
+    parts = 0  # With any, the script is also given its part and that part's members.
 
     def keep_working(self, kill_at: float | None) -> None:
         """As a launcher does, it starts a worker again that has not seen its step end."""
@@ -42,6 +43,8 @@ class Worked(Case):
         node, began, world = self.node(), now(), self.world
         words = ["work", "--node", node.name, "--step", self.step, "--each", self.each, "--slots", "2"]
         command = ["sh", "-c", self.script, "-", world.actor, self.records, *(f"{{{at + 1}}}" for at in range(self.each.count("*")))]
+        if self.parts:
+            words, command = [*words, "--parts", str(self.parts)], [*command, "{part}", "{files}"]
         with tempfile.TemporaryFile("w+", errors="replace") as log:
             worker = subprocess.Popen([*node.inside, world.cluster.weir, *words, "--", *command], stdin=subprocess.DEVNULL, stderr=log)
             while worker.poll() is None and not self.over and now() < (kill_at or began + HANG_SECONDS):
