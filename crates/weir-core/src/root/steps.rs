@@ -33,6 +33,8 @@ use crate::{
 
 /// For the records of failed tasks: some thousands. Any more are only counted.
 const FAILURE_BYTES: usize = 8 << 20;
+/// Beyond that, for those that [may come back](Prospect::MayComeBack), which none can without its record.
+const COMEBACK_BYTES: usize = 2 << 20;
 /// For the ids of those that are only counted.
 const OVERFLOW_BYTES: usize = 1 << 20;
 /// More than can fail in the seconds for which a `weir run` asks how its own task has ended.
@@ -270,7 +272,8 @@ impl Steps {
         let step = self.steps.entry(failed.step.clone()).or_default();
         step.overflow.forget(&failed.launch);
         step.failures.remove(|other| has_id && other.launch.key == key);
-        match used_bytes + failed.heap_bytes() {
+        let reserve = if failed.prospect == Prospect::MayComeBack { COMEBACK_BYTES } else { 0 };
+        match (used_bytes + failed.heap_bytes()).saturating_sub(reserve) {
             // Another with its id ran beside it, and has succeeded.
             _ if has_id && step.successes.has_id(key) => {}
             ..=FAILURE_BYTES => step.failures.push(failed),

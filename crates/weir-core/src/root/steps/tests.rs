@@ -205,6 +205,17 @@ fn a_failure_past_the_limit_is_not_counted_beside_its_retry() {
     }
 }
 
+#[test]
+fn a_lost_task_may_come_back_although_other_failures_have_reached_the_limit() {
+    let (mut night, mut other) = (Night::of(1), Step::default());
+    other.failures.heap_bytes = FAILURE_BYTES;
+    night.steps.steps.insert("other".into(), other);
+    let task = night.start(Launch { may_come_back: true, ..plain("work") });
+    let resumed = Launch { resumes: Some(night.version), ..plain("work") };
+    night.end(task, false);
+    night.steps.check_comeback("s", &resumed, &night.pipeline).unwrap();
+}
+
 /// With 150 variables that all tasks share, and then `more`.
 fn set_up(more: &str) -> Launch {
     let mut launch = plain("work");
