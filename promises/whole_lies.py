@@ -101,7 +101,7 @@ def log_without_its_synced_bytes(entries: list[Json]) -> None:
 
 
 def survivor(entries: list[Json], role: str, status: int) -> None:
-    ops = [{"op": "until"}, {"op": "exit", "status": 0}]
+    ops: list[Json] = [{"op": "until"}, {"op": "exit", "status": 0}]
     invent(entries, "Revived", {"struck": 0.5, "writes": {}}, **{role: (status, ops)})
 
 
