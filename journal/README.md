@@ -193,3 +193,4 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Where the time goes at full size: 0.12.0](full-size-0.12.0.md) |  |
 | [Where the time goes at full size: parts](full-size-parts.md) |  |
 | [The cost of a byte in 0.12.0](timing-bytes-0.12.0.md) |  |
+| [Nights on one machine in 0.12.0](timing-nights-0.12.0.md) |  |
