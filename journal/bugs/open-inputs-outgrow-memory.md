@@ -14,3 +14,6 @@
 
 **Still open,** for tasks and the scout. A task that waited for room could hold up those that it feeds, and one that was refused would fail a night that now ends well. The store gives up memory for them, so only a server with less than about 100 KiB of `--memory` for each task passes its limit.
 `memory heap::a_task_for_each_chunk_of_a_scan_stays_within_the_cap` is marked as known to fail.
+
+**Since 84f244c1,** independent testing finds the server of `open-inputs-outgrow-memory` at 129 MiB in 4 runs of 4, where 128 are promised. That commit's reached 127 or 128 in 4 of 4. The cause of the difference is not known.
+`scout-outgrows-memory` reached 226 MiB, and 220 on that commit, in one run each.
