@@ -27,6 +27,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [interrupted-accept-never-finishes](interrupted-accept-never-finishes.md) | An interrupted `weir accept` left copies growing for ever | `accept-fills-two-nodes` |
 | [one-write-error-stops-saving](one-write-error-stops-saving.md) | One failed spill stopped saving for good |  |
 | [read-error-deletes-last-copy](read-error-deletes-last-copy.md) | A passing read error deleted both copies |  |
+| [power-cut-takes-both-versions-of-a-store](power-cut-takes-both-versions-of-a-store.md) **(open)** | A crash of every node took both versions of a store |  |
+| [half-a-store-passes-for-whole](half-a-store-passes-for-whole.md) **(open)** | Half a store, or two versions of one, passed for a whole one |  |
 | [replace-drops-disk-version](replace-drops-disk-version.md) | Replacing a file on disk lost both versions in a crash |  |
 | [restore-deletes-retrys-files](restore-deletes-retrys-files.md) | `weir salvage --restore` deleted a running retry's files |  |
 | [resume-wipes-synced-bytes](resume-wipes-synced-bytes.md) | A broken connection wiped the second's synced bytes |  |

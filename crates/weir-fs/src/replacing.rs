@@ -99,6 +99,11 @@ impl<H: Host> Fs<H> {
         true
     }
 
+    /// As an `fsync` of a generation that grows here: its commit waits for a disk, if one has room for it.
+    pub fn will_sync(&self, id: GenId) {
+        self.0.replacing.note_sync(id);
+    }
+
     /// For an `fsync` of a committed generation: puts it on a disk, if one has room for it.
     pub async fn sync_committed(&self, id: GenId) {
         if let Some(found) = self.locate(id).await

@@ -76,15 +76,16 @@ fn decide(
     let rule = pipeline.rule_of_store(&info.path);
     let is_listed = rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)));
     let is_writer = rule.is_some_and(|rule| rule.writer.as_deref() == call.step());
+    let is_shared = is_writer && rule.is_some_and(|rule| rule.commit != DirCommit::Maker);
     let is_colleague = match head.author.zip(own) {
         _ if head.is_unclaimed() => is_writer || info.maker == own,
         Some((author, own)) if author == own => true,
         Some((author, own)) if author.key == own.key => is_writer,
-        _ => is_writer && rule.is_some_and(|rule| rule.commit != DirCommit::Maker),
+        _ => is_shared,
     };
     match head.state {
         _ if call.stores().is_writing(top) => {}
-        State::Committed(_) if is_listed || need == Need::Bytes && !is_writer && own.is_some() => {
+        State::Committed(_) if is_listed || need == Need::Bytes && !is_shared && own.is_some() => {
             call.will_be_bound();
             call.stores().bind(top, &info.path, head.version)?
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use weir_core::{DirId, DirView, GenId, Name, Topic};
+use weir_core::{DirId, DirView, GenId, InStore, Name, Topic};
 
 pub use self::writing::Sealing;
 use crate::error::Why;
@@ -29,11 +29,15 @@ struct Known {
     seen: FxHashMap<DirId, u64>,
     /// Those tops, by the paths that they had then.
     tops: BTreeMap<Name, DirId>,
+    /// The folders that it has listed before it was bound, by their stores' tops, with their stamps then.
+    listed: FxHashMap<DirId, FxHashMap<DirId, u64>>,
     /// The versions that it has begun, or is about to.
     own: BTreeMap<DirId, Own>,
     /// The stores of which it has opened a file, with their paths and their stand-ins' ids.
     read: BTreeMap<DirId, (Name, GenId)>,
     sealed: Vec<(Name, GenId)>,
+    /// Whether it has begun a version of a store that was there before.
+    has_begun_next: bool,
     is_over: bool,
 }
 
@@ -80,10 +84,22 @@ impl Stores {
 
     /// Has it see this version from now on. An error if it has seen another, or another store at that path.
     pub(crate) fn bind(&self, top: DirId, path: &Name, version: u64) -> Result<(), Why> {
-        let Known { tops, seen, .. } = &mut *self.known.lock();
+        let Known { tops, seen, listed, .. } = &mut *self.known.lock();
+        if listed.get(&top).is_some_and(|folders| folders.values().any(|&it| it != version)) {
+            return Err(Why::StoreChanged);
+        }
+        listed.remove(&top);
         let is_same = *tops.entry(path.clone()).or_insert(top) == top
             && *seen.entry(top).or_insert(version) == version;
         is_same.then_some(()).ok_or(Why::StoreChanged)
+    }
+
+    /// A listing binds no task that its rule does not name. But that may then read only the version that it has listed.
+    pub fn note_listed(&self, dir: DirId, part: &InStore) {
+        let Known { seen, listed, own, .. } = &mut *self.known.lock();
+        if !seen.contains_key(&part.top) && !own.contains_key(&part.top) {
+            listed.entry(part.top).or_default().insert(dir, part.version);
+        }
     }
 
     pub fn is_bound(&self, top: DirId) -> bool {
@@ -114,6 +130,13 @@ impl Stores {
     /// The stores of which it has opened a file for reading, with their stand-ins' ids.
     pub fn read(&self) -> Vec<(Name, GenId)> {
         self.known.lock().read.values().cloned().collect()
+    }
+
+    /// Those of which it is making a version, likewise, and whether any of them may have a last one.
+    pub fn begun(&self) -> (Vec<(Name, GenId)>, bool) {
+        let known = self.known.lock();
+        let own = known.own.values().filter_map(|own| Some((own.path.clone(), own.id?)));
+        (own.collect(), known.has_begun_next)
     }
 
     /// Those of which it has sealed a version, likewise.

@@ -74,10 +74,12 @@ impl Stores {
             }
             known.own.entry(top).or_insert(Own { path: path.clone(), id: None });
         }
+        let is_next = matches!(op, StoreOp::Begin { .. } | StoreOp::Restore { .. });
         let answer = node.tell_store(top, op).await;
         let known = &mut *self.known.lock();
         if let Ok(Outcome::Entry(entry)) = &answer {
             known.own.insert(top, Own { path: path.clone(), id: entry.store().map(|it| it.id) });
+            known.has_begun_next |= is_next;
             known.seen.remove(&top);
             known.tops.retain(|_, seen| *seen != top);
         }

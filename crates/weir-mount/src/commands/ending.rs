@@ -186,6 +186,7 @@ impl End {
     async fn seal_stores(&self) -> Upshot {
         let Parts { fs, state, .. } = &*self.task;
         let Some(by) = state.identity.attempt else { return Upshot::Done };
+        drop(self.task.while_member(fs.growing_files.protect_stores(state).map(Ok)).await);
         let (is_attempt, mark) = (state.work().is_some(), state.gaps.mark.lock().clone());
         let made_from = &|path: &Name| state.sources.inputs_of(path, None).0;
         let sealed = state.stores.seal(&fs.node, by, Sealing { is_attempt, mark, made_from });

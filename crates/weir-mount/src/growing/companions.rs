@@ -15,6 +15,28 @@ use crate::tasks::task::TaskState;
 const COMMIT_LIMIT: Duration = Duration::from_secs(10);
 
 impl GrowingFiles {
+    /// Comes before a task seals its stores. If a commit will drop a last version or free an input that is on a
+    /// disk, all the task's files go there first.
+    pub(crate) async fn protect_stores(self: &std::sync::Arc<Self>, task: &TaskState) {
+        let (stores, has_last) = task.stores.begun();
+        let inputs = Vec::from_iter(stores.iter().flat_map(|it| task.sources.kept_until(&it.0)));
+        let lasts = Vec::from_iter(stores.iter().map(|it| it.1).filter(|_| has_last));
+        if !self.node.is_any_on_disk(lasts).await && !self.node.is_any_opened_on_disk(inputs).await
+        {
+            return;
+        }
+        task.sources.frees_from_disk.store(true, Relaxed);
+        let growing = task.growing_files(usize::MAX);
+        growing.iter().chain(&task.resting_files()).for_each(|&id| self.node.will_sync(id));
+        let decided = growing.into_iter().filter_map(|id| self.get(id));
+        let decided = Vec::from_iter(decided.filter(|it| it.is_decided() && task.work().is_none()));
+        let ends = join_all(decided.iter().map(|it| Box::pin(it.conclude(&self.node))));
+        _ = tokio::time::timeout(COMMIT_LIMIT, ends).await;
+        let mut committed = task.made.names.lock().files.clone();
+        committed.extend(decided.iter().map(|it| it.id));
+        self.node.sync_outputs(Vec::from_iter(committed), Vec::new()).await;
+    }
+
     /// Comes before `flag` commits or gets its name. An attempt's sealed outputs follow at its end.
     pub(crate) async fn protect_companions(
         self: &std::sync::Arc<Self>,

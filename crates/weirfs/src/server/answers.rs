@@ -229,7 +229,10 @@ impl Server {
     async fn change(&self, change: RootOp) -> Result<()> {
         let begins_night = matches!(&change, RootOp::Reset { steps } if steps.is_empty());
         match &change {
-            RootOp::Apply { .. } => tracing::info!("the operator applies new rules"),
+            RootOp::Apply { rules } => {
+                self.refuse_to_bare_stores(rules).await?;
+                tracing::info!("the operator applies new rules")
+            }
             RootOp::Finish { step, succeeded } => {
                 tracing::info!(succeeded, "the operator finishes step {}", text::safe(&**step))
             }

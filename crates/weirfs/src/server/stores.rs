@@ -4,6 +4,7 @@ use anyhow::{Result, bail, ensure};
 use weir_core::{Attempt, Entry, Kind, Name, Outcome, Refusal, State, StoreOp};
 use weir_node::Walked;
 use weir_node::awaiting::{NO_STORE, Place, await_whole};
+use weir_rules::Pipeline;
 
 use super::Server;
 use super::saved::{LOOK_EVERY, NO_RULE};
@@ -27,6 +28,28 @@ impl Server {
             _ => {}
         }
         Ok(stores)
+    }
+
+    /// Without its rule, half a store would be read and saved as if it were whole.
+    pub(super) async fn refuse_to_bare_stores(&self, rules: &str) -> Result<()> {
+        let old = self.node.pipeline();
+        // The catalog refuses rules that are not valid.
+        let Some(Ok(new)) = old.has_stores().then(|| Pipeline::parse("the new rules", rules))
+        else {
+            return Ok(());
+        };
+        if old.stores().all(|(_, old)| new.stores().any(|(_, new)| new.path == old.path)) {
+            return Ok(());
+        }
+        for Walked { path, entry, .. } in self.stores_within(&Name::default()).await? {
+            ensure!(
+                entry.store().is_some_and(|whole| whole.state.sum().is_some())
+                    || old.rule_of_store(&path).is_none()
+                    || new.rule_of_store(&path).is_some(),
+                "{path} has not committed, and would be no store under these rules; let it finish, or restore, accept or remove it"
+            );
+        }
+        Ok(())
     }
 
     /// Puts back the last versions of the failed stores at or below `top`. `None` if there are none.

@@ -1,6 +1,6 @@
 //! The writer, a holder and a flagger are lost in the middle of a store.
 
-use weir_testkit::operator::waiting_reader;
+use weir_testkit::operator::{is_freed, waiting_reader};
 use weir_testkit::tasks::{EIO, PAUSE, paused};
 use weir_testkit::wait_until;
 
@@ -53,4 +53,31 @@ fn a_lost_flaggers_match_is_flagged_once_elsewhere_and_its_reader_waits_for_that
     cluster.kill(3);
     other.succeeds();
     assert_eq!(reader.succeeds(), "one\nflagged\n");
+}
+
+#[test]
+fn a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk() {
+    let cluster = start("[[files]]\npath = 'sky'\nreaders = ['w']\nkeep.until = 'raw/new.ms'");
+    let made = format!("{BEGIN}; {FINISH}");
+    for set in ["added", "remade", "moved", "worked"] {
+        let line = format!("set=raw/{set}.ms text=one; {made}; find $set -type f | xargs sync");
+        cluster.task(0, "w", &line).succeeds();
+    }
+    cluster.weir(&["finish", "w"]).succeeds();
+    worker(&cluster, 1, "flag", "raw/work*.ms", "echo two > $set/more").succeeds();
+    cluster.weir(&["reset", "w"]).succeeds();
+    cluster.task(0, "o", "echo two | dd of=sky conv=fsync").succeeds();
+    cluster.task(1, "flag", "echo two > raw/added.ms/more").succeeds();
+    for line in [
+        format!("set=raw/remade.ms text=two; rm -r $set; {made}"),
+        format!("set=raw/draft text=two; {made}; rm -r raw/moved.ms; mv $set raw/moved.ms"),
+        format!("set=raw/new.ms text=$(cat sky); {made}"),
+    ] {
+        cluster.task(1, "w", &line).succeeds();
+    }
+    wait_until("the input to be freed", || is_freed(&cluster, "sky"));
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    let read = "cat raw/{added,worked}.ms/more raw/{remade,moved,new}.ms/table.f0";
+    assert_eq!(cluster.task(2, "r", read).succeeds(), "two\n".repeat(5));
 }

@@ -107,3 +107,69 @@ fn what_survives_of_a_first_version_can_be_accepted_and_marks_its_readers() {
         &["raw/a.ms", "survived"],
     );
 }
+
+#[test]
+fn a_task_that_is_no_listed_reader_sees_one_version_too() {
+    let cluster = start("");
+    let maker = paused(cluster.task(0, "w", &line("one", &format!("{BEGIN}; {PAUSE}; {FINISH}"))));
+    let lister = |then: &str| {
+        paused(cluster.task(
+            1,
+            "other",
+            &line("", &format!("ls $set > /dev/null; {PAUSE}; {then}")),
+        ))
+    };
+    let (half, again) = (lister("cat $set/table.dat"), lister("ls $set; cat $set/table.dat"));
+    resumed(maker).succeeds();
+    resumed(half).fails_with("Stale file handle");
+    resumed(again).succeeds();
+
+    let both = format!("cat $set/table.dat; {PAUSE}; cat $set/table.f0");
+    let colleague = paused(cluster.task(2, "w", &line("", &both)));
+    cluster.task(1, "flag", &line("", FLAG)).succeeds();
+    resumed(colleague).fails_with("Stale file handle");
+}
+
+#[test]
+fn a_draft_that_takes_a_stores_place_keeps_its_last_version() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    let swap = format!("set=raw/draft text=two; {BEGIN}; rm -r raw/a.ms; mv $set raw/a.ms; exit 1");
+    cluster.task(1, "w", &swap).fails();
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    assert_eq!(show(&cluster, 2).succeeds(), whole("one"));
+}
+
+#[test]
+fn a_rename_that_is_refused_leaves_it_committed() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    cluster.shell(1, "mv raw/a.ms/table.f0 raw/a.ms/other").fails_with("not permitted");
+    assert_eq!(show(&cluster, 2).succeeds(), whole("one"));
+}
+
+#[test]
+fn no_version_commits_with_a_freed_file() {
+    let cluster = start("keep = 'until-read'\n[steps]\nr.sink = true\nflag.sink = true");
+    make(&cluster, 0, "one");
+    for step in ["r", "flag"] {
+        cluster.task(1, step, "cat raw/a.ms/table.dat").succeeds();
+    }
+    cluster.wait_state(2, "raw/a.ms", "freed");
+    cluster.task(0, "w", "mkdir raw/a.ms/MORE").fails_with("has been freed");
+    assert_says(&cluster.weir(&["accept", "raw/a.ms"]).fails(), &["has been freed"]);
+    cluster.task(0, "w", &line("two", &format!("rm -r $set; {BEGIN}; {FINISH}"))).succeeds();
+    assert_eq!(show(&cluster, 2).succeeds(), whole("two"));
+}
+
+#[test]
+fn its_rule_stays_until_it_is_whole() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    cluster.task(1, "flag", "rm raw/a.ms/table.f0; exit 1").fails();
+    std::fs::write(cluster.root().join("none.toml"), "").unwrap();
+    assert_says(&cluster.weir(&["apply", "none.toml"]).fails(), &["raw/a.ms has not committed"]);
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    cluster.weir(&["apply", "none.toml"]).succeeds();
+    assert_eq!(show(&cluster, 2).succeeds(), whole("one"));
+}

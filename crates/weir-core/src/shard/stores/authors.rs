@@ -3,7 +3,7 @@
 use weir_rules::DirCommit;
 
 use super::tree::Unsound;
-use super::{Record, failure};
+use super::{PARTLY_FREED, Record, failure};
 use crate::output::Output;
 use crate::shard::{Dir, Shard, places};
 use crate::{
@@ -173,6 +173,13 @@ impl Shard {
                 && record.authors.iter().all(|&(author, _)| author == by) =>
             {
                 Err(Refusal::Invalid("a file in it has failed".into()))
+            }
+            _ if is_named
+                && record.last.is_none()
+                && record.authors.iter().all(|&(author, _)| author == by)
+                && self.has_freed_file(top) =>
+            {
+                Err(Refusal::Invalid(PARTLY_FREED.into()))
             }
             _ => Ok(()),
         }

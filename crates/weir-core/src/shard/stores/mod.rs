@@ -28,6 +28,8 @@ use crate::{
 const RECORD_BYTES: usize = 512;
 const HELD_BYTES: usize = 160;
 
+const PARTLY_FREED: &str = "a file in it has been freed; remove the store, and write it anew";
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Stores {
     /// By their tops.
@@ -296,6 +298,7 @@ impl Shard {
             return;
         };
         if whole.state.sum().is_none() {
+            self.succeed_removed(top);
             self.judge_store(top, &mut whole, output);
         }
         if let State::Committed(_) = whole.state {
@@ -325,6 +328,10 @@ impl Shard {
         } else if is_over && record.unsound.failed > 0 {
             if whole.state == State::Growing {
                 whole.state = State::Failed(failure("a file in it has failed".into(), output));
+            }
+        } else if is_over && is_met && self.has_freed_file(top) {
+            if whole.state == State::Growing {
+                whole.state = State::Failed(failure(PARTLY_FREED.into(), output));
             }
         } else if is_over && is_met {
             self.commit_store(top, whole, output);

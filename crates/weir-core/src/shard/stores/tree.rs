@@ -77,15 +77,23 @@ impl Shard {
         Survey { holders: holders.filter(|_| !is_lost).collect(), ..survey }
     }
 
-    /// For a store's stand-in, its largest file, which is the likeliest to be on a disk. Any other id stays.
+    /// For a store's stand-in, its largest file, which is the likeliest to be on a disk. While a version grows, that
+    /// is one of the last. Any other id stays.
     pub fn sample(&self, id: GenId) -> GenId {
         let Some((_, _, Entry { kind: Kind::Dir(top), .. })) = self.place(id) else { return id };
-        let largest = |(dir, _)| {
-            let size =
-                |entry: Entry| entry.member().and_then(|it| Some((it.state.sum()?.bytes, it.id)));
-            self.entries(dir).whole().iter().filter_map(|(_, entry)| size(entry)).max()
-        };
-        self.tree(top).into_iter().filter_map(largest).max().map_or(id, |(_, file)| file)
+        let last = self.stores.records.get(&top).and_then(|it| it.last.as_ref());
+        let folders = last.map_or_else(|| self.folders_of(top), |it| it.folders.clone());
+        let size =
+            |entry: Entry| entry.member().and_then(|it| Some((it.state.sum()?.bytes, it.id)));
+        let entries = folders.iter().flat_map(|(.., entries)| entries.whole().values());
+        entries.filter_map(size).max().map_or(id, |(_, file)| file)
+    }
+
+    /// A writer may begin a version of a freed store, but must leave none of its names as they are.
+    pub(super) fn has_freed_file(&self, top: DirId) -> bool {
+        let is_freed =
+            |entry: Entry| entry.member().is_some_and(|it| matches!(it.state, State::Freed(_)));
+        self.folders_of(top).iter().flat_map(|(.., entries)| entries.whole().values()).any(is_freed)
     }
 
     /// Panics unless each store's record agrees with its tree.

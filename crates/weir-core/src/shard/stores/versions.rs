@@ -87,6 +87,7 @@ impl Shard {
 
     pub(super) fn accept_store(&mut self, top: DirId, output: &mut Output) -> Result<(), Refusal> {
         let mut whole = self.stand_in(top).ok_or(Refusal::NotFound)?;
+        let has_freed_file = self.has_freed_file(top);
         let (path, record) = (self.summary(top).0.path, self.record(top)?);
         if whole.state.sum().is_some() {
             return Ok(());
@@ -94,6 +95,8 @@ impl Shard {
             return Err(Refusal::Busy { home: whole.id.home });
         } else if record.unsound.failed > 0 {
             return Err(Refusal::Invalid("a file in it has failed".into()));
+        } else if has_freed_file {
+            return Err(Refusal::Invalid(super::PARTLY_FREED.into()));
         } else if record.last.is_some() && record.has_changed && !record.failures.is_empty() {
             let why = "that would destroy its last committed version; `weir salvage --restore` puts that back";
             return Err(Refusal::Invalid(why.into()));
@@ -185,12 +188,15 @@ impl Shard {
         Ok(())
     }
 
-    /// Gives a new store the last version of the one that its maker has removed from that place.
+    /// Gives a new store, made in place or moved there, the last version of the one that its maker has removed.
     pub(super) fn succeed_removed(&mut self, top: DirId) {
         let (records, new) = (&self.stores.records, &self.stores.records[&top]);
         let is_it = |old: &&DirId| {
             let old = &records[old];
-            old.place == new.place && old.authors == new.authors && !old.authors.is_empty()
+            old.place == new.place
+                && old.authors == new.authors
+                && !old.authors.is_empty()
+                && new.version == 0
         };
         let Some(&old) = self.stores.nameless.iter().find(is_it) else { return };
         self.stores.nameless.remove(&old);

@@ -71,6 +71,10 @@ pub(crate) async fn will_rename(call: &Call, from: &Place, to: &Place) -> Result
     if store != around(to).await? {
         return Err(crossing);
     }
+    // The new name is refused before the old one's removal can fail the store.
+    if store.is_some() {
+        will_change(call, to, false).await?;
+    }
     let entry = call.entry_at(from).await?.filter(|_| store.is_none() && pipeline.has_stores());
     let Some(entry) = entry else { return Ok(()) };
     let Kind::Dir(dir) = entry.kind else {

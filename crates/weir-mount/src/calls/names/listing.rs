@@ -35,6 +35,10 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         Some(dir) => stores::enter(call, dir.id, &path, Need::Names).await,
         None => stores::await_behind(call, &path).await,
     }?;
+    if let Some(dir) = dir.filter(|_| is_in_store && call.identity().attempt.is_some()) {
+        let part = call.look(dir.id, &path, |view| view.info().store().cloned()).await?;
+        part.inspect(|part| call.process().task.stores.note_listed(dir.id, part));
+    }
     let rule = pipeline.dir_rule(&path).filter(|rule| call.is_step(|step| rule.is_reader(step)));
     let rule = rule.filter(|_| !is_in_store);
     let streams = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));

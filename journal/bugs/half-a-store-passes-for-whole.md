@@ -1,0 +1,14 @@
+# Half a store, or two versions of one, passed for a whole one
+
+**Found by** independent testing of stores, before their release. The tests are in `stores versions`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `cp -r` in a task that the rule does not list copied half of a growing store, and gave 0 | It listed the names at once, waited to open the first, and was then bound to the commit | Each listed folder's stamp is noted. Binding to another version gives `ESTALE`, unless the folder is listed again |
+| A task of the `writer` step read files of two versions | That step was never bound | It is, unless several tasks fill the store |
+| After `weir apply` had dropped the key, readers got a failed version, and the saved copy lost the names that it lacked | Only the rule made readers look at the store's state | `weir apply` refuses while such a store has not committed |
+| A writer added to a freed store. It committed without its bytes, and `weir wait --saved` and `weir down` hung | The commit counted growing and failed files, and no freed ones | The task and the version fail, and `weir accept` refuses |
+| A writer removed a store, moved a draft there and failed. The last version was gone | Only `mkdir` inherited it | So does a rename |
+| A `mv` inside a store, outside a task, was refused, and failed the store all the same | The old name's removal came first | The new name is checked first |
+
+**Open.** `weir salvage STORE DEST` copies file by file. Of a failed version that has a last one, it gives the names that are there now, each with its last committed bytes. That is neither version.

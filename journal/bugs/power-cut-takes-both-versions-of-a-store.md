@@ -1,0 +1,15 @@
+# A crash of every node took both versions of a store
+
+**Found by** independent testing of stores, before their release.
+
+**How it showed.** A store was on disk. A task added a file to it, or removed it and made it again. All servers were killed three seconds later, and the store was lost, with its last version. So was an input on disk that was kept `until` a store.
+
+**Cause.** Only a file that replaces another under its name, or that `until` names, went to disk before its commit. A store's commit drops a version and frees inputs by itself.
+
+**Fix.** Before a task seals its stores, it asks whether the largest file of a last version, or such an input, is on a disk. If so, all its files go there as by `fsync`.
+
+**Cost.** A lookup and a question to each holder, for each version after the first. A task that has only locked a store for writing syncs its other outputs too.
+
+**Open.** Files that `--spill` has no room for stay in memory. A store that several tasks fill syncs only the files of those that have seen such a version or input.
+
+**Test.** `stores faults::a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk`.
