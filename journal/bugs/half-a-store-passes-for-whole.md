@@ -9,6 +9,7 @@
 | After `weir apply` had dropped the key, readers got a failed version, and the saved copy lost the names that it lacked | Only the rule made readers look at the store's state | `weir apply` refuses while such a store has not committed |
 | A writer added to a freed store. It committed without its bytes, and `weir wait --saved` and `weir down` hung | The commit counted growing and failed files, and no freed ones | The task and the version fail, and `weir accept` refuses |
 | A writer removed a store, moved a draft there and failed. The last version was gone | Only `mkdir` inherited it | So does a rename |
+| A flagger under `weir work` ran twice on one store, after its maker had been lost and run again | It had changed the new store without reading it, so its success counted for the old match | A store that an attempt has changed counts as opened |
 | A `mv` inside a store, outside a task, was refused, and failed the store all the same | The old name's removal came first | The new name is checked first |
 
 **Open.** `weir salvage STORE DEST` copies file by file. Of a failed version that has a last one, it gives the names that are there now, each with its last committed bytes. That is neither version.

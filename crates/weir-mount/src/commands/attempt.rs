@@ -50,6 +50,12 @@ impl<'t> Outputs<'t> {
     /// or all have failed.
     pub async fn seal(&self, state: &TaskState, mishap: Option<String>) {
         let Self { fs, work, .. } = self;
+        // The store that it has changed is the one that it answers for, though it has read none of it.
+        for (path, id) in state.stores.written() {
+            if path == work.path && !fs.node.pipeline().is_own_name(&work.step, &path) {
+                work.note_version(Version::of_file(id));
+            }
+        }
         tokio::select! {
             () = note_folder(fs, work) => {}
             () = fs.node.retired(work.task.node) => {}

@@ -173,3 +173,18 @@ fn its_rule_stays_until_it_is_whole() {
     cluster.weir(&["apply", "none.toml"]).succeeds();
     assert_eq!(show(&cluster, 2).succeeds(), whole("one"));
 }
+
+#[test]
+fn an_attempt_that_changes_a_newer_store_than_its_match_answers_for_that() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    let flag = "touch $SCRATCH/started; until [ -e $SCRATCH/go ]; do sleep 0.05; done; \
+        echo flagged >> $set/table.f0";
+    let flagger = worker(&cluster, 1, "flag", "raw/*.ms", flag);
+    weir_testkit::wait_until("the attempt", || cluster.scratch().join("started").exists());
+    cluster.task(0, "w", &line("two", &format!("rm -r $set; {BEGIN}; {FINISH}"))).succeeds();
+    std::fs::write(cluster.scratch().join("go"), "").unwrap();
+    cluster.weir(&["finish", "w"]).succeeds();
+    flagger.succeeds();
+    assert_eq!(cluster.task(2, "r", "cat raw/a.ms/table.f0").succeeds(), "two\nflagged\n");
+}
