@@ -595,6 +595,29 @@ That was the first guess at the trial's cause. Gathering's lock, which was found
 
 Not run: `--overflow`, `--copies 3`, the unattended night and the soak. Nothing here demands that an attempt is moved, only that a move is harmless: 11 attempts were run again with no node lost.
 
+## The check of parts, ranks, stores and restarts
+
+Independent testing added promises 128 to 154, the rules `parts`, `ranks`, `sets`, `log` and `revived` with 17 lies, and the faults `kill_supervised` and `restart`.
+The older load needed no change for the new refusals, and no older rule was changed.
+
+| Run | Build | Violations |
+|---|---|---|
+| A trial, seed 13: 4 faults and 19,451 tasks | A debug build, shortly before the next | None. All 154 lies were caught. Three need an overflow, and found no place |
+| Seed 707024, with faults for 21 minutes: 58 faults and 234,637 tasks, on 10 cores of a machine at loads of 43 to 243 | 252fd58d | `revived` 6, `memory` 5, `save` 1 and `live` 1 |
+
+| Rule | Cause |
+|---|---|
+| `revived` | [Earlier failures had left no room for a lost task's record](bugs/earlier-failures-bar-a-comeback.md), so it could not go on. It is fixed. Only a long run fills that room, so a short repeat does not test the fix |
+| `memory` | 161, 164, 177 and 194 MiB of 160 [as servers started](bugs/starting-server-passes-its-memory.md), and 183 with [10,000 open files](bugs/quick-creates-pass-the-memory-limit.md). Both are open |
+| `save`, `live` | [A store that was lost unsaved, and then removed](bugs/lost-store-is-owed-unseen.md), stayed owed, and status did not name it. It is open |
+
+`dirlock`, which had failed in every earlier run, held. So did `fence`, `stall` and `crowd`.
+
+**The new load of ranks was changed after its first trial.** Its task closed a file of its own under `"close"` before its ranks started, and the rule demanded that this fail with them. It stayed committed, 60 times of 60.
+The manual promises all or none for the ranks' files, and this one had met its rule. The task's own file is now under `"exit"`, and the rule is unchanged.
+
+All 154 lies were caught in this record too. Not run: ten of the 68 faults, among them `old_disk`, `split` and `drains_then_kill_all`; nor `--overflow`, `--copies 3`, the unattended night and the soak.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

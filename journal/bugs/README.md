@@ -931,6 +931,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [freed-stray-is-kept-for-ever](freed-stray-is-kept-for-ever.md) | A freed file's copies stayed for ever after an accepted loss |  |
 | [flagger-cannot-add-a-subtable](flagger-cannot-add-a-subtable.md) | A flagger could not add a subtable |  |
 | [first-look-misses-a-freeing-after-a-reset](first-look-misses-a-freeing-after-a-reset.md) | After a reset, an attempt's first look missed the freeing of its input |  |
+| [lost-store-is-owed-unseen](lost-store-is-owed-unseen.md) **(open)** | Status does not name a removed store that was lost before it was saved |  |
+| [starting-server-passes-its-memory](starting-server-passes-its-memory.md) **(open)** | A server that starts on a long log passes its memory limit |  |
 | [earlier-failures-bar-a-comeback](earlier-failures-bar-a-comeback.md) | After thousands of failed tasks, none could go on after a supervised crash |  |
 | [dead-name-server-stops-commits](dead-name-server-stops-commits.md) | A dead first name server stops every commit |  |
 | [clean-retry-takes-a-link-from-a-fired-directory](clean-retry-takes-a-link-from-a-fired-directory.md) | A clean retry took a link from a fired directory |  |

@@ -5,6 +5,6 @@ Two short repeats reached 147 and 156 MiB. Nothing was lost, and no answer was w
 
 **Cause.** It is not proven. The rise kept step with some 9,000 creates under a grant, which 5c2ae534 did not have, and that build kept the limit in this fault. The heap may now grow faster than the arena can spill to make room for it.
 
-**Open.** Grants have since been taken out, and seed 1579 on ac927c0f still reached 163 MiB, from 109. So they were not the only cause. The same 10,000 creates beside a bulk writer reached only 108 to 113 MiB, with grants and without. Leave some memory free beyond the limit.
+**Open.** Grants have since been taken out, and seed 1579 on ac927c0f still reached 163 MiB, from 109. So they were not the only cause. Seed 707024 on 252fd58d reached 183 MiB, from 145. The same 10,000 creates beside a bulk writer reached only 108 to 113 MiB, with grants and without. Leave some memory free beyond the limit.
 
 **No test.** No short case shows it, even on 0.10.0. The outside check's rule `memory` saw it in the fault `kill_with_open_files`, but not each time.

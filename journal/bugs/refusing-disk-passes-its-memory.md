@@ -8,6 +8,6 @@
 
 **It came again.** With seed 1579 on ac927c0f, a server whose writes all failed for 8 s rose from 140 to 157 MiB, and to 192 MiB within a second of their working again. So the fix does not cover all of it.
 The rewrite of the log at that moment, beside an arena that could not yet spill, is the likely cause. It was not traced.
-That rewrite now holds one frame at a time, as a compaction does. The fault has not been run again since.
+That rewrite now holds one frame at a time, as a compaction does. With seed 707024 on 252fd58d, no server was seen past the limit in that fault.
 
 **Tests.** None of its own, since the log must be tens of MiB long, and the disk fill between two writes. The outside check's rule `memory` looks for it.
