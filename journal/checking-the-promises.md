@@ -604,19 +604,21 @@ The older load needed no change for the new refusals, and no older rule was chan
 |---|---|---|
 | A trial, seed 13: 4 faults and 19,451 tasks | A debug build, shortly before the next | None. All 154 lies were caught. Three need an overflow, and found no place |
 | Seed 707024, with faults for 21 minutes: 58 faults and 234,637 tasks, on 10 cores of a machine at loads of 43 to 243 | 252fd58d | `revived` 6, `memory` 5, `save` 1 and `live` 1 |
+| Seed 587683, with six chosen faults: 26,044 tasks | 252fd58d | `save` 1 and `live` 1, as before, and `sets` 1 |
 
 | Rule | Cause |
 |---|---|
 | `revived` | [Earlier failures had left no room for a lost task's record](bugs/earlier-failures-bar-a-comeback.md), so it could not go on. It is fixed. Only a long run fills that room, so a short repeat does not test the fix |
 | `memory` | 161, 164, 177 and 194 MiB of 160 [as servers started](bugs/starting-server-passes-its-memory.md), and 183 with [10,000 open files](bugs/quick-creates-pass-the-memory-limit.md). Both are open |
 | `save`, `live` | [A store that was lost unsaved, and then removed](bugs/lost-store-is-owed-unseen.md), stayed owed, and status did not name it. It is open |
+| `sets` | `weir salvage --restore` gave 1 with "Connection reset by peer", since the node that it had asked was killed. No answer was wrong. The rule may ask too much, as `accept` excuses its command under any fault. It is unchanged |
 
 `dirlock`, which had failed in every earlier run, held. So did `fence`, `stall` and `crowd`.
 
 **The new load of ranks was changed after its first trial.** Its task closed a file of its own under `"close"` before its ranks started, and the rule demanded that this fail with them. It stayed committed, 60 times of 60.
 The manual promises all or none for the ranks' files, and this one had met its rule. The task's own file is now under `"exit"`, and the rule is unchanged.
 
-All 154 lies were caught in this record too. Not run: ten of the 68 faults, among them `old_disk`, `split` and `drains_then_kill_all`; nor `--overflow`, `--copies 3`, the unattended night and the soak.
+All 154 lies were caught in the long run too. Not in it: ten of the 68 faults, among them `old_disk`, `split` and `drains_then_kill_all`; nor `--overflow`, `--copies 3`, the unattended night and the soak.
 
 ## Wrong guesses
 
