@@ -620,6 +620,8 @@ The manual promises all or none for the ranks' files, and this one had met its r
 
 All 154 lies were caught in the long run too. Not in it: ten of the 68 faults, among them `old_disk`, `split` and `drains_then_kill_all`; nor `--overflow`, `--copies 3`, the unattended night and the soak.
 
+**After the last fix,** seed 848768 ran on 79c5f036, with the six faults of the short run, 52,895 tasks and 705,036 checks. It failed by `save` 1 and `live` 1: after the crash of all nodes, status still counted one unsaved file once everything had been deleted. That is how the listed bug of a lost store shows, and it was not traced again. The largest server had 153 MiB, and all 154 lies were caught.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

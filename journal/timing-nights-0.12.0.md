@@ -52,3 +52,18 @@ At best, weir takes over ten times as long as plain TCP here, where the goal is 
 
 **A regression is not ruled out.** The two slow nights are in the turns that waited longest for processors, and plain TCP took twice as long in them. [The first comparison](a-night-as-the-benchmark.md#the-first-comparison) had slow nights in such turns too.
 But the wait was not measured for each night, so weir may have caused some of it. Even in the quiet turn, the servers took 8% more CPU for each file than with the same seed on 84f244c1. More nights of `rapid` alone would tell.
+
+## `rapid` again
+
+Five more turns of `rapid`, with seed 11, compared 84f244c1 and 02529e28. The slow nights did not come back.
+
+| | 84f244c1 | 02529e28 |
+|---|---|---|
+| The median scan, s | 0.152, 0.157, 0.150, 0.156, 0.221 | 0.148, 0.163, 0.148, 0.173, 0.169 |
+| The worst scan, s | 0.173, 0.177, 0.174, 0.179, 0.401 | 0.183, 0.193, 0.177, 0.231, 0.234 |
+| Servers' CPU for each file, ms | 9.8, 10.0, 9.7, 10.0, 10.7 | 9.9, 10.7, 9.8, 10.7, 10.7 |
+| Plain TCP's median, s | 0.008, 0.009, 0.008, 0.008, 0.009 | 0.012, 0.012, 0.012, 0.016, 0.014 |
+| The wait for the host's CPUs, s | 2, 2, 1, 2, 46 | 1, 2, 1, 19, 11 |
+
+So neither a gain nor a loss shows, and both builds slow as that wait grows. No turn waited as long as the two slow ones had, so a loss under heavy contention is not ruled out.
+**Plain TCP is 4 ms slower in every turn of the new build,** whose `night/plain.rs` has changed. That flatters weir's ratio on this preset, and its cause was not traced.
