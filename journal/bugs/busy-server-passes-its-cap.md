@@ -36,3 +36,6 @@ Fewer heaps of glibc's changed nothing.
 
 **Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. It refuses locks from four times as many. A small node with a large heap spills more.
 A small server has about 10,000 more mappings, of the 65,530 that Linux allows by default.
+
+**The margin had no slack.** The test of room for a snapshot failed once in a whole CI run of 0.12.0: the server's own memory kept reaching 107 MiB, where 106 leave 40 free. In six runs by hand, on 84f244c1 and 79c5f036 alike, it rested at 105 to 106.
+The store aimed at the very line that it must stay below, and withholds only whole pieces. It now aims 2 MiB lower. The test is unchanged.

@@ -19,8 +19,9 @@ const RECORD_BYTES: usize = 160;
 /// The part of the allowance that is for such records.
 const FREE_RECORD_BYTES: usize = 16 << 20;
 /// The allowance, less what the heap may grow by before it is measured again. A node that is given a
-/// replica cannot foresee the snapshot that comes with it.
-const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (40 << 20);
+/// replica cannot foresee the snapshot that comes with it. Only whole pieces are withheld, and the
+/// process comes to rest a little above this, so it aims lower than the 40 MiB that must stay free.
+const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (42 << 20);
 /// What of that margin is left by writes that have nowhere else to wait.
 const LAST_MARGIN_BYTES: usize = 12 << 20;
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
