@@ -39,3 +39,5 @@ A small server has about 10,000 more mappings, of the 65,530 that Linux allows b
 
 **The margin had no slack.** The test of room for a snapshot failed once in a whole CI run of 0.12.0: the server's own memory kept reaching 107 MiB, where 106 leave 40 free. In six runs by hand, on 84f244c1 and 79c5f036 alike, it rested at 105 to 106.
 The store aimed at the very line that it must stay below, and withholds only whole pieces. It now aims 2 MiB lower. The test is unchanged.
+
+Writes that have nowhere else to wait left 12 MiB of the cap, and their test then peaked at 121 to 124 MiB of 128 in eight runs, and at 129 in one beside a build. What takes that room after they are refused was not traced. They now leave 16 MiB, so they are refused a little sooner.

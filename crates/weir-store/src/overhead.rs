@@ -23,7 +23,7 @@ const FREE_RECORD_BYTES: usize = 16 << 20;
 /// process comes to rest a little above this, so it aims lower than the 40 MiB that must stay free.
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (42 << 20);
 /// What of that margin is left by writes that have nowhere else to wait.
-const LAST_MARGIN_BYTES: usize = 12 << 20;
+const LAST_MARGIN_BYTES: usize = 16 << 20;
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
 const WIDER_MARGIN_BYTES: usize = 16 << 20;
 /// The arena gives up more than half, for as much as the excess is over this.
