@@ -3,16 +3,16 @@
 ## The problem
 
 `weir-core` has 30,000 lines and `weir-node` 11,000. A newcomer cannot see which part is the wire's types, which decides, and which schedules, and a change to one shard rule rebuilds all of it.
-Moving files cannot go on beside the redesigns, so `scripts/split-crates` does the moves in one commit, which deletes the script.
+Moving files cannot go on beside the redesigns, so a script, `scripts/split-crates` in 7a91932b, did the moves in one commit, which deleted it.
 
 ## What goes where
 
-| Crate | Holds | Lines, on the code of 554c94b3 |
+| Crate | Holds | Lines after the move |
 |---|---|---|
-| `weir-proto` | Ids, entries, requests, messages and their encoding | 7,400 |
-| `weir-catalog` | The shards and the root group, their leaders' duties, and a node's client and views | 16,700 |
-| `weir-core` | Raft, groups, routes and the standby. It exports the other two, so no user of it changes | 6,100 |
-| `weir-archive` | The order of saving, and all that touches a `save_to` folder | 1,600 |
+| `weir-proto` | Ids, entries, requests, messages and their encoding | 8,700 |
+| `weir-catalog` | The shards and the root group, their leaders' duties, and a node's client and views | 19,000 |
+| `weir-core` | Raft, groups, routes and the standby. It exports the other two, so no user of it changes | 6,500 |
+| `weir-archive` | The order of saving, and all that touches a `save_to` folder | 1,700 |
 
 ## Where this leaves the first plan
 

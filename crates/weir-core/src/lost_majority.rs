@@ -12,11 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::message::{Body, Report, Roll, Survivor};
-use crate::outbox::Outbox;
-use crate::replica_id::ReplicaId;
 use crate::{GroupId, NodeId, Roster, Rules};
 use itertools::Itertools;
+use weir_proto::message::{Body, Report, Roll, Survivor};
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::ReplicaId;
 
 pub(crate) const QUIET_FOR: Duration = Duration::from_secs(4);
 const CALL_LIMIT: Duration = Duration::from_secs(2);

@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::message::{Body, Heartbeat, LeaseVerdict, ToStandby, ToVoter};
-use crate::replica_id::ReplicaId;
-use crate::root::Leases;
 use crate::{Config, Incarnation, Input, LEASE_SHARE, Message, NodeId, TICK};
+use weir_catalog::root::Leases;
+use weir_proto::message::{Body, Heartbeat, LeaseVerdict, ToStandby, ToVoter};
+use weir_proto::replica_id::ReplicaId;
 
 /// Its sleeps, in milliseconds. They vary, so that they cannot fall into step with a limp.
 const SLEEP_MS: std::ops::Range<u64> = 20..100;
@@ -110,13 +110,6 @@ struct Confirmation {
     began_at: Duration,
     heartbeats: Vec<Heartbeat>,
     confirmed: BTreeSet<ReplicaId>,
-}
-
-impl Message {
-    /// Whether it travels on the standbys' connections.
-    pub fn is_for_standby(&self) -> bool {
-        matches!(self.0, Body::Standby(_))
-    }
 }
 
 impl Standby {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
@@ -18,11 +18,7 @@ pub(crate) fn steady() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
-/// Nanoseconds since the Unix epoch, for files' times and for people.
-pub fn wall_ns() -> i64 {
-    // Through libc, where the fault tests can make it jump.
-    UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos().try_into().unwrap_or(i64::MAX))
-}
+pub use weir_archive::wall_ns;
 
 pub(crate) fn now() -> Now {
     Now { steady: steady(), wall_ns: wall_ns() }

@@ -156,7 +156,7 @@ impl weir_fs::Host for Parts {
     }
 
     fn random(&self) -> u64 {
-        crate::random::random()
+        weir_archive::random::random()
     }
 
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {

@@ -19,7 +19,6 @@ mod log;
 mod node;
 mod overflow;
 mod pace;
-mod random;
 mod rank;
 mod relief;
 mod replacing;

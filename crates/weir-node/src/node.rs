@@ -21,12 +21,12 @@ use crate::clock;
 use crate::data_dir::DataDir;
 use crate::links::Links;
 use crate::log::{BookmarkFile, Log, Owner};
-use crate::random::random;
 use crate::rank::ranks;
 use crate::save::Saves;
 use crate::shell::Shell;
 use crate::standby::StandbyThread;
 use crate::tasks::Tasks;
+use weir_archive::random::random;
 
 /// After saving, the whole cluster is about to stop. The first node to do so looks like a crash, and
 /// repairing it would only put third copies on disk.

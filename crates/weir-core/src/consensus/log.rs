@@ -7,8 +7,8 @@ use raft::eraftpb as pb;
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-use crate::message::raft::{LogEntry, MAX_NUMBER, Snapshot};
-use crate::replica_id::ReplicaId;
+use weir_proto::message::raft::{LogEntry, MAX_NUMBER, Snapshot};
+use weir_proto::replica_id::ReplicaId;
 
 /// Applied entries are kept up to this much, for followers that lag a little.
 const KEPT_BYTES: usize = 1 << 20;

@@ -11,10 +11,10 @@ use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
 
 use self::log::Log;
 use crate::GroupId;
-use crate::encoding::{load, store};
-use crate::message::raft::{RaftMessage, Snapshot};
-use crate::outbox::Outbox;
-use crate::replica_id::{ReplicaChange, ReplicaId, conf_change, sorted};
+use weir_proto::encoding::{load, store};
+use weir_proto::message::raft::{RaftMessage, Snapshot};
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::{ReplicaChange, ReplicaId, conf_change, sorted};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;

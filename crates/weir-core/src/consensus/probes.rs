@@ -7,7 +7,7 @@ use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, RawNode};
 
 use super::log::Log;
-use crate::replica_id::ReplicaId;
+use weir_proto::replica_id::ReplicaId;
 
 /// The replicas whose answer to a heartbeat has earned them a probe since the last tick.
 #[derive(Default)]
@@ -39,8 +39,8 @@ impl Probes {
 mod tests {
     use super::*;
     use crate::consensus::{RaftMessage, Replica, Replicated};
-    use crate::outbox::Outbox;
     use crate::{GroupId, Incarnation, NodeId, Now};
+    use weir_proto::outbox::Outbox;
 
     struct Nothing;
 

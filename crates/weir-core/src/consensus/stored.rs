@@ -5,11 +5,11 @@ use raft::eraftpb as pb;
 
 use super::log::{Log, Record};
 use super::{Replica, Replicated};
-use crate::encoding::{load, store};
-use crate::message::raft::Snapshot;
-use crate::outbox::Outbox;
-use crate::replica_id::{ReplicaChange, ReplicaId};
 use crate::{GroupId, LogWrite};
+use weir_proto::encoding::{load, store};
+use weir_proto::message::raft::Snapshot;
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::{ReplicaChange, ReplicaId};
 
 /// The stored records are replaced by a snapshot once they are this large, and larger than it.
 const CHECKPOINT_BYTES: usize = 1 << 20;

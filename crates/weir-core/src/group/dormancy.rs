@@ -9,10 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::bookmark::Bookmark;
-use crate::message::{Position, Survivor};
-use crate::outbox::Outbox;
 use crate::{Config, NodeId};
+use weir_proto::bookmark::Bookmark;
+use weir_proto::message::{Position, Survivor};
+use weir_proto::outbox::Outbox;
 
 /// How long it listens for a leader, or for a majority that can elect one, before it wakes.
 const DORMANT_FOR: Duration = Duration::from_millis(1500);

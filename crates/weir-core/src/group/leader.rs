@@ -15,15 +15,15 @@ use super::publisher::{Publisher, outputs};
 use super::replicas::Replicas;
 use super::syncs::Syncs;
 use super::turns::Turns;
-use crate::change::Change;
 use crate::consensus::Replica;
-use crate::encoding::store;
-use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
-use crate::outbox::Outbox;
-use crate::output::Output;
-use crate::root::{Leases, Mover};
-use crate::shard::Duties;
 use crate::{Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic};
+use weir_catalog::root::{Leases, Mover};
+use weir_catalog::shard::Duties;
+use weir_proto::change::Change;
+use weir_proto::encoding::store;
+use weir_proto::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
+use weir_proto::outbox::Outbox;
+use weir_proto::output::Output;
 
 /// The most requests that may be in progress. Senders repeat those that are dropped.
 const MAX_IN_PROGRESS: usize = 1 << 16;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::members::Members;
-use crate::change::Change;
-use crate::message::{Body, Listen, Notice, ToView};
-use crate::outbox::Outbox;
-use crate::shard::{Duties, Shard};
-use crate::view::{MOST_NAMES, PULSE_EVERY};
 use crate::{DirId, DirInfo, Name, NodeId, Roster, Topic};
+use weir_catalog::shard::{Duties, Shard};
+use weir_catalog::view::{MOST_NAMES, PULSE_EVERY};
+use weir_proto::change::Change;
+use weir_proto::message::{Body, Listen, Notice, ToView};
+use weir_proto::outbox::Outbox;
 
 #[derive(Default)]
 pub(super) struct Listeners {

@@ -7,18 +7,18 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use self::legacy::StoredState;
-use crate::change::Change;
 use crate::consensus::Replicated;
-use crate::encoding::{load, store};
 use crate::lost_majority::Remains;
-use crate::message::{Ask, Reply};
-use crate::output::Output;
-use crate::root::Root;
-use crate::shard::Shard;
 use crate::{
     Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, RootOp, ShardOp,
     Topic, Upkeep,
 };
+use weir_catalog::root::Root;
+use weir_catalog::shard::Shard;
+use weir_proto::change::Change;
+use weir_proto::encoding::{load, store};
+use weir_proto::message::{Ask, Reply};
+use weir_proto::output::Output;
 
 /// Where invariants are checked, the whole state is gone through after this many commands, unless it
 /// is larger than the next.

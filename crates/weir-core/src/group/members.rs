@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::change::Change;
-use crate::shard::Shard;
 use crate::{DirId, Entries, Entry};
+use weir_catalog::shard::Shard;
+use weir_proto::change::Change;
 
 #[derive(Default)]
 pub(super) struct Members(BTreeMap<DirId, Listed>);

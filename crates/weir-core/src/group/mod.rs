@@ -20,18 +20,18 @@ use self::leader::Leader;
 use self::machine::{Command, Machine, State};
 use self::replicas::Voice;
 pub use self::turns::TURN_LASTS;
-use crate::client::Client;
 use crate::consensus::Replica;
-use crate::encoding::store;
 use crate::lost_majority::QUIET_FOR;
-use crate::message::raft::RaftMessage;
-use crate::message::{Body, ToLeader, ToVoter};
-use crate::outbox::Outbox;
-use crate::replica_id::ReplicaId;
-use crate::shard::Shard;
 use crate::standby::Handover;
-use crate::view::Views;
 use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules};
+use weir_catalog::client::Client;
+use weir_catalog::shard::Shard;
+use weir_catalog::view::Views;
+use weir_proto::encoding::store;
+use weir_proto::message::raft::RaftMessage;
+use weir_proto::message::{Body, ToLeader, ToVoter};
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::ReplicaId;
 
 /// The gap between the campaigns of voters whose leader has crashed.
 const CAMPAIGN_GAP: Duration = Duration::from_millis(40);

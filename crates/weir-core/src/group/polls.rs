@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::machine::State;
-use crate::outbox::Outbox;
 use crate::{Answer, NodeId, Query, QueueQuery, Refusal, RequestId};
+use weir_proto::outbox::Outbox;
 
 /// A question is answered after this long even with no news, since its asker may have gone.
 const LONGEST_POLL: Duration = Duration::from_secs(3);

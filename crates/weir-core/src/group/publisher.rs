@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use super::machine::{Machine, State};
 use super::members::Members;
-use crate::change::Change;
-use crate::message::{Body, ToView, Update};
-use crate::outbox::Outbox;
-use crate::view::{PULSE_EVERY, Views};
 use crate::{Awaited, Entries, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
+use weir_catalog::view::{PULSE_EVERY, Views};
+use weir_proto::change::Change;
+use weir_proto::message::{Body, ToView, Update};
+use weir_proto::outbox::Outbox;
 
 /// The most children that a node below the leader has while none has failed.
 const FAN_OUT: usize = 4;

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Around;
-use crate::client::Asker;
 use crate::consensus::Replica;
-use crate::outbox::Outbox;
-use crate::replica_id::{ReplicaChange, ReplicaId};
-use crate::view::Views;
 use crate::{
     GroupId, Incarnation, MIN_NODES, Membership, NodeId, Racks, Request, RootOp, Roster, Standing,
 };
+use weir_catalog::client::Asker;
+use weir_catalog::view::Views;
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::{ReplicaChange, ReplicaId};
 
 /// A replica that answered within this long is kept, whatever the roster says of its node.
 const QUIET_FOR: Duration = Duration::from_millis(500);

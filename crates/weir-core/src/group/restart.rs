@@ -5,14 +5,14 @@ use std::time::Duration;
 use super::dormancy::{Dormancy, Doubt};
 use super::machine::{Machine, State};
 use super::{Around, CAMPAIGN_GAP, Group};
-use crate::bookmark::Bookmark;
 use crate::consensus::{Replica, Replicated};
 use crate::lost_majority::{QUIET_FOR, Remains};
-use crate::message::{Position, Survivor};
-use crate::outbox::Outbox;
-use crate::output::Output;
-use crate::replica_id::ReplicaId;
 use crate::{Config, GroupId, NodeId, TICK};
+use weir_proto::bookmark::Bookmark;
+use weir_proto::message::{Position, Survivor};
+use weir_proto::outbox::Outbox;
+use weir_proto::output::Output;
+use weir_proto::replica_id::ReplicaId;
 
 /// A restored group would use terms again, and a disk of the time that was undone could win an election. So it
 /// goes on from a term that the clock gives, which grows faster than elections come.

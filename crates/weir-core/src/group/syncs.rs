@@ -4,7 +4,7 @@
 //! new names.
 
 use super::machine::{Machine, State};
-use crate::message::Reply;
+use weir_proto::message::Reply;
 
 use crate::{NodeId, Outcome, RequestId, Topic};
 

@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::message::{Body, ToStandby};
-use crate::outbox::Outbox;
 use crate::{GroupId, NodeId};
+use weir_proto::message::{Body, ToStandby};
+use weir_proto::outbox::Outbox;
 
 /// A leader is slow if a majority has answered this many rounds, one after another, before it has
 /// answered one. Rounds grow longer on a cluster that is busy all over.

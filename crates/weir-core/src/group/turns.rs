@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::outbox::Outbox;
 use crate::{DirId, Name, NodeId};
+use weir_proto::outbox::Outbox;
 
 /// How long others wait for the node whose turn it is.
 pub const TURN_LASTS: Duration = Duration::from_millis(500);

@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Body, Bypass, Gateway, ToLeader, ToView};
-use crate::outbox::Outbox;
 use crate::{Config, Effect, NodeId, Roster};
+use weir_proto::message::{Body, Bypass, Gateway, ToLeader, ToView};
+use weir_proto::outbox::Outbox;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 
@@ -214,13 +214,6 @@ impl Bypasses {
         ways.extend(out.rng.choice(strangers));
         ways.retain(|&way| way != to);
         out.rng.choice(ways)
-    }
-}
-
-impl crate::Message {
-    /// Whether its sender takes a link for cut, and is not only trying another way.
-    pub fn is_detour(&self) -> bool {
-        matches!(&self.0, Body::Bypass(Bypass::To(_, body)) if !matches!(**body, Body::Bypass(_)))
     }
 }
 

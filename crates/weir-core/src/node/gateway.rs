@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Body, Bypass, Gateway, ToLeader, ToView};
-use crate::outbox::Outbox;
 use crate::{Effect, GroupId, Message, NodeId, RequestId, Roster};
+use weir_proto::message::{Body, Bypass, Gateway, ToLeader, ToView};
+use weir_proto::outbox::Outbox;
 
 /// How many nodes in a row share a gateway, and the most that a cluster has without any.
 const NEIGHBOURS: u16 = 16;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::bookmark::Bookmark;
-use crate::outbox::Outbox;
 use crate::{Bookmarks, Config, Effect, GroupId, TICK};
+use weir_proto::bookmark::Bookmark;
+use weir_proto::outbox::Outbox;
 
 /// Each node writes its bookmarks once a tick at most, for every so many nodes that share a folder.
 const NODES_A_TICK: usize = 8;

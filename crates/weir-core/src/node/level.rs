@@ -27,7 +27,7 @@ impl Core {
         if !self.reach(applied.map_or(Level::NONE, |roster| roster.level)) {
             effects.clear();
         }
-        effects = crate::message::batch::gather(effects);
+        effects = weir_proto::message::batch::gather(effects);
         for effect in &mut effects {
             if let Effect::Send { message, .. } = effect {
                 message.1 = self.out.level;

@@ -18,18 +18,18 @@ use self::gateway::Gateways;
 use self::keeper::Keeper;
 use self::restarts::{check_founding, marked_lineage, no_replica};
 pub use self::room::Footprint;
-use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
-use crate::message::{Body, Reply, ToLeader, ToVoter};
-use crate::outbox::Outbox;
-use crate::replica_id::ReplicaId;
 use crate::standby::{Handover, Lease, Standby};
-use crate::view::Views;
 use crate::{
     Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, NodeId, Now, Outcome,
     Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TaskId, Topic,
 };
+use weir_catalog::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
+use weir_catalog::view::Views;
+use weir_proto::message::{Body, Reply, ToLeader, ToVoter};
+use weir_proto::outbox::Outbox;
+use weir_proto::replica_id::ReplicaId;
 
 /// A tick that is this late is mentioned in the log.
 const LONG_WAIT: Duration = Duration::from_millis(500);
@@ -587,7 +587,7 @@ impl Core {
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
 
             Body::Holder(message) => {
-                if let crate::message::ToHolder::Moved(ids) = &message {
+                if let weir_proto::message::ToHolder::Moved(ids) = &message {
                     self.sizes.forget_moved(ids);
                 }
                 self.copies.handle(message, self.membership.incarnation, out)
@@ -671,7 +671,7 @@ impl Core {
             }
             (
                 Asker::Receipts { from, .. },
-                Request::Query(Query::Trails(_, crate::shard::TrailQuery::Seek(trips))),
+                Request::Query(Query::Trails(_, weir_proto::shard_types::TrailQuery::Seek(trips))),
             ) => {
                 if let Ok(Outcome::Trails(seen)) = answer
                     && let Some(forget) = seen.to_forget(trips)

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Core;
-use crate::client::{Asker, Founding};
 use crate::group::Group;
 use crate::lost_majority::{Obstacle, QUIET_FOR, Remains};
-use crate::message::{Body, Report, Roll};
-use crate::replica_id::ReplicaId;
 use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
+use weir_catalog::client::{Asker, Founding};
+use weir_proto::message::{Body, Report, Roll};
+use weir_proto::replica_id::ReplicaId;
 
 /// How long the operator's word holds. The command repeats it.
 const ACCEPTED_FOR: Duration = Duration::from_secs(5);

@@ -3,8 +3,8 @@
 use super::Core;
 use super::keeper::Keeper;
 use crate::group::Group;
-use crate::message::{Body, Position};
 use crate::{Bookmarks, GroupId, LogWrite, NodeId};
+use weir_proto::message::{Body, Position};
 
 /// Stored in place of the root group's log on a member that has no replica in it, before that group's
 /// lineage. Without this, a cluster whose nodes mostly hold nothing could be founded a second time.

@@ -1,8 +1,8 @@
 //! What the catalog costs this node in memory, and asking the leaders for no more names.
 
 use super::Core;
-use crate::message::{Body, ToLeader};
 use crate::{GroupId, MIN_NODES, TICK};
+use weir_proto::message::{Body, ToLeader};
 
 /// What a server keeps for each copy that it holds, here and in its store, beside the file's bytes.
 const COPY_BYTES: usize = 900;

@@ -150,7 +150,7 @@ impl Place {
     fn draft_with(&self, fill: impl FnOnce(&mut LogFile) -> io::Result<()>) -> io::Result<LogFile> {
         let file =
             weir_store::private().create(true).truncate(true).open(self.dir.join(DRAFT_NAME))?;
-        let salt = crate::random::random();
+        let salt = weir_archive::random::random();
         let mut draft = LogFile::new(file, salt);
         let written = (draft.write_header(self))
             .and_then(|()| fill(&mut draft))

@@ -67,7 +67,7 @@ pub(super) fn claim(cluster: &Cluster) -> io::Result<()> {
     let Some((root, claim)) = cluster.overflow_root().zip(check_claim(cluster)?) else {
         return Ok(());
     };
-    let draft = root.join(format!(".tmp{:016x}", crate::random::random()));
+    let draft = root.join(format!(".tmp{:016x}", weir_archive::random::random()));
     std::fs::write(&draft, claim)?;
     std::fs::rename(draft, root.join(CLAIM_NAME))
 }

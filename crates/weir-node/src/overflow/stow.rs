@@ -5,7 +5,7 @@ use weir_data_io::Reading;
 use weir_store::{Draft, PIECE_BYTES};
 
 use crate::Node;
-use crate::random::random;
+use weir_archive::random::random;
 
 const PIECE: u64 = PIECE_BYTES as u64;
 

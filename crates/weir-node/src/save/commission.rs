@@ -16,8 +16,8 @@ use weir_net::{Conn, Lane, read_frame, write_frame};
 
 use super::ANSWERS_WITHIN;
 use super::drafts::DRAFTS_AT_ONCE;
-use super::fence::create_in;
 use crate::Node;
+use weir_archive::fence::create_in;
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 const SILENT_AFTER: Duration = Duration::from_secs(2);

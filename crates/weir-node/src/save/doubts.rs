@@ -11,10 +11,10 @@ use weir_core::{
     SavingQuery, ShardId, Sum, Topic,
 };
 
-use super::carry::find_like;
-use super::likeness::has_time;
-use super::target::descend;
 use crate::Node;
+use weir_archive::carry::find_like;
+use weir_archive::likeness::has_time;
+use weir_archive::target::descend;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {

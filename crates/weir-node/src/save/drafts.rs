@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 use weir_core::{Digester, OwedFile};
 
-use super::target::finish_draft;
 use crate::Node;
+use weir_archive::target::finish_draft;
 
 /// On one node. Small files spend their time in `fsync`, where those that run together share the disk's work.
 pub(super) const DRAFTS_AT_ONCE: usize = 16;

@@ -4,21 +4,11 @@
 //! asks the shards what they owe, `order` and `versions` decide what may be done now, and `target`
 //! does it behind the `fence`. Large files' bytes are copied by their holders, on `commission`.
 
-mod carry;
 mod commission;
 mod doubts;
 mod drafts;
-mod fence;
-mod incomplete;
-mod inherited;
-mod likeness;
-mod marks;
-mod order;
 mod proof;
 mod round;
-mod site;
-mod target;
-mod versions;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -31,9 +21,9 @@ use tokio::time::{sleep, timeout};
 
 pub use self::doubts::Doubt;
 use self::round::Saver;
-pub(crate) use self::site::{BEGAN_NS, mount_point_of};
-pub use self::site::{check_is_mounted, check_is_not_bare};
 use crate::Node;
+pub(crate) use weir_archive::site::{BEGAN_NS, mount_point_of};
+pub use weir_archive::site::{check_is_mounted, check_is_not_bare};
 
 /// The shards call each tick while they owe anything. A node that is not called for this long has
 /// nothing to do, or no longer leads.

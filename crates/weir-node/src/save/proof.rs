@@ -13,9 +13,9 @@ use weir_core::{Action, DirId, DirInfo, Entry, Errand, Kind, Name, Refusal, Stat
 use weir_rules::{FileRule, Pattern, Pipeline};
 
 use super::doubts::changed_at;
-use super::fence::{list, open_dir, unless};
-use super::target::{descend, is_named_like_note, is_reserved};
 use crate::Node;
+use weir_archive::fence::{list, open_dir, unless};
+use weir_archive::target::{descend, is_named_like_note, is_reserved};
 
 /// How the copies at or below a path differ from the mount.
 #[derive(Default)]

@@ -16,7 +16,9 @@ const HERE: &str = env!("CARGO_MANIFEST_DIR");
 
 /// Where the types of messages, logs, commands, the task socket and the rings are.
 const SOURCES: &[&str] = &[
+    "weir-catalog/src",
     "weir-core/src",
+    "weir-proto/src",
     "weir-data-io/src",
     "weir-data-logic/src",
     "weir-fs/src",

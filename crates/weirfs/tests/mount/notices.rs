@@ -29,7 +29,7 @@ commit = { files = 45, matching = "*.vis" }
 
 fn start() -> Cluster {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), RULES).nodes(NODES);
-    let cluster = builder.env("WEIR_LOG", "warn,weir_core::view=debug").start();
+    let cluster = builder.env("WEIR_LOG", "warn,weir_catalog::view=debug").start();
     cluster.shell(0, "mkdir raw cal").succeeds();
     cluster
 }

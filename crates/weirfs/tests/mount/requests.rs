@@ -11,7 +11,7 @@ const LOOK: &str = "a look at a caller takes another thread";
 
 fn start() -> Cluster {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), RULES);
-    let filter = "warn,fuser::request=debug,weir_process::sight=trace,weir_core::client=trace";
+    let filter = "warn,fuser::request=debug,weir_process::sight=trace,weir_catalog::client=trace";
     let cluster = builder.env("WEIR_LOG", filter).start();
     cluster.shell(0, "mkdir raw").succeeds();
     cluster

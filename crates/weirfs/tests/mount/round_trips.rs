@@ -16,7 +16,7 @@ fn start() -> Cluster {
 
 fn start_with(rules: &str) -> Cluster {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), rules);
-    let cluster = builder.env("WEIR_LOG", "warn,weir_core::client=trace").start();
+    let cluster = builder.env("WEIR_LOG", "warn,weir_catalog::client=trace").start();
     cluster.shell(0, "mkdir raw cal").succeeds();
     cluster
 }

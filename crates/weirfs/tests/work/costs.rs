@@ -14,7 +14,7 @@ fn a_first_attempt_asks_for_no_leftovers_and_syncs_each_directory_once() {
     let rules =
         format!("{rules}\n[[files]]\npath = 'img/*'\nwriter = 'image'\nsave_to = 'archive'");
     let cluster =
-        Cluster::builder(WEIR, &rules).env("WEIR_LOG", "warn,weir_core::client=trace").start();
+        Cluster::builder(WEIR, &rules).env("WEIR_LOG", "warn,weir_catalog::client=trace").start();
     ingest(&cluster, 0, &format!("1/{{1..{CHUNKS}}}"));
     finish(&cluster, "ingest");
     let mut command = work(&cluster, 1, "cal", RAW, 1);

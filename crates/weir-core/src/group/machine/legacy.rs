@@ -3,8 +3,8 @@
 use serde::Deserialize;
 
 use super::State;
-use crate::root::Root;
-use crate::shard::{Locks, Moves, Shard, UnpackedShard};
+use weir_catalog::root::Root;
+use weir_catalog::shard::{Locks, Moves, Shard, UnpackedShard};
 
 /// What a snapshot may hold.
 #[derive(Deserialize)]

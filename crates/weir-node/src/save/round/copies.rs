@@ -14,8 +14,8 @@ use weir_core::{Fingerprint, Likeness, Meta, Name, NodeId, OwedFile, Sum};
 use super::{Change, Round};
 use crate::save::commission::Commission;
 use crate::save::drafts::DRAFTS_AT_ONCE;
-use crate::save::order::Debt;
-use crate::save::target::{Flaws, incomplete_note_of, note_of};
+use weir_archive::order::Debt;
+use weir_archive::target::{Flaws, incomplete_note_of, note_of};
 
 const MOST_FILES: usize = 1024;
 /// A round ends before the first file whose drafter has this much to copy already.

@@ -11,8 +11,8 @@ use weir_core::{
 
 use super::mirror::Mirror;
 use super::{Change, Round, Settled};
-use crate::save::order::{Debt, Order, contested_names};
-use crate::save::target::{Flaws, incomplete_note_of, note_of};
+use weir_archive::order::{Debt, Order, contested_names};
+use weir_archive::target::{Flaws, incomplete_note_of, note_of};
 
 const LOOKS_AT_ONCE: usize = 64;
 

@@ -8,9 +8,9 @@ use tokio::time::Instant;
 use weir_core::{FolderReview, Outcome, SavingOp, SavingQuery, Topic};
 
 use super::{Change, Round};
-use crate::save::order::{Debt, Key, Order};
-use crate::save::versions::members;
 use crate::wall_ns;
+use weir_archive::order::{Debt, Key, Order};
+use weir_archive::versions::members;
 
 /// How often a listed folder is looked for in the mount, and how many are in a round.
 const LOOK_EVERY: Duration = Duration::from_secs(30);

@@ -8,9 +8,9 @@ use weir_core::{DirId, Entry, Generation, Kind, Name, State};
 use weir_fs::LastNames;
 
 use super::Round;
-use crate::save::likeness::as_stored;
-use crate::save::target::{Target, file_key, link_key, name_key, note_of, place_aside};
 use crate::{Walked, wall_ns};
+use weir_archive::likeness::as_stored;
+use weir_archive::target::{Target, file_key, link_key, name_key, note_of, place_aside};
 
 /// What the mount has of a store.
 #[derive(Default)]
@@ -113,7 +113,7 @@ mod tests {
     use std::fs;
 
     use super::*;
-    use crate::save::fence::Fence;
+    use weir_archive::fence::Fence;
 
     #[test]
     fn only_a_folder_that_has_forgotten_names_keeps_copies_that_the_mount_lacks() {

@@ -20,12 +20,12 @@ use weir_core::{
     Request, SavingOp, SavingQuery, ShardId, ShardOp, Site, digest,
 };
 
-use super::carry::{Departures, awaiting_copies};
-use super::fence::Fence;
-use super::order::{Debt, Key, merge, order};
-use super::site::{first_site, reach};
-use super::target::Target;
 use crate::Node;
+use weir_archive::carry::{Departures, awaiting_copies};
+use weir_archive::fence::Fence;
+use weir_archive::order::{Debt, Key, merge, order};
+use weir_archive::site::{first_site, reach};
+use weir_archive::target::Target;
 
 /// How many changes are made in one call, which is reported if it is slow.
 const CHANGES_AT_ONCE: usize = 32;

@@ -8,7 +8,7 @@ use rustix::fs::FileType;
 use weir_core::{Action, Kind, Name, SavingOp};
 
 use super::Round;
-use crate::save::order::Debt;
+use weir_archive::order::Debt;
 
 impl Round<'_> {
     /// Gives the debts that would not push a saved successor aside. Of the others, files go aside themselves.

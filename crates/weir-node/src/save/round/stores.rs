@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use rustix::fs;
 use weir_core::{
     Kind, Name, Outcome, OwedFile, OwedStore, SavingQuery, ShardId, StoreOp, StorePage,
 };
@@ -12,21 +11,11 @@ use weir_core::{
 use super::Round;
 use super::copies::LEAST_COMMISSIONED_BYTES;
 use crate::save::drafts::DRAFTS_AT_ONCE;
-use crate::save::fence::{TREE, enter};
-use crate::save::target::{Target, descend, place_aside};
-use crate::wall_ns;
+use weir_archive::stores::Part;
 
 /// How many stores a round copies, and how many of those at once.
 const MOST_STORES: usize = 64;
 const STORES_AT_ONCE: usize = 8;
-
-/// What is to have a name in a copy.
-enum Part {
-    Folder,
-    Link(Name),
-    /// With its draft's name in the work folder.
-    File(String),
-}
 
 impl Round<'_> {
     /// `before` were owed before the shards were asked for those that are owed `now`. So any store that had their paths
@@ -156,40 +145,5 @@ impl super::Saver {
         let (OwedStore { top, version, path, .. }, save_to) = (store, self.save_to.clone());
         let saved = self.node.tell_store(top, StoreOp::Saved { top, version, path, save_to });
         saved.await.map(drop).map_err(io::Error::other)
-    }
-}
-
-impl Target {
-    fn install_store(&self, store: &OwedStore, parts: Vec<(Name, Part)>) -> io::Result<()> {
-        let (path, draft) = (&store.path, format!("{}{TREE}", self.fence.new_name()));
-        let top = enter(&self.fence.work, draft.as_bytes())?;
-        let open = |folder: &[u8]| {
-            descend(top.try_clone()?, folder)?
-                .ok_or_else(|| io::Error::from(io::ErrorKind::NotFound))
-        };
-        for (below, part) in &parts {
-            let (dir, name) = (open(below.split().0)?, below.split().1);
-            match part {
-                Part::Folder => drop(enter(dir, name)?),
-                Part::Link(target) => fs::symlinkat(&target[..], dir, name)?,
-                Part::File(draft) => fs::renameat(&self.fence.work, draft, dir, name)?,
-            }
-        }
-        let folders = parts.iter().filter(|(_, part)| matches!(part, Part::Folder));
-        for folder in folders.map(|(below, _)| &below[..]).chain([&[][..]]) {
-            fs::fsync(open(folder)?)?;
-        }
-        self.set_aside(path, &place_aside(path, wall_ns()))?;
-        match &store.mark {
-            Some(mark) => self.note_incomplete(
-                path,
-                weir_core::Sum { bytes: 0, crc: 0 }.into(),
-                mark,
-                0o644,
-                false,
-            )?,
-            None => self.end_incomplete_note(path)?,
-        }
-        self.install(&draft, path, false)
     }
 }

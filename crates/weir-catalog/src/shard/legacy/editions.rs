@@ -1,0 +1,1 @@
+//! When each of a shard's rules came in.

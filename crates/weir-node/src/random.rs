@@ -1,6 +1,0 @@
-//! Random numbers.
-
-/// From the operating system, by way of the standard library's hash keys.
-pub(crate) fn random() -> u64 {
-    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
-}
