@@ -12,4 +12,4 @@
 | A flagger under `weir work` ran twice on one store, after its maker had been lost and run again | It had changed the new store without reading it, so its success counted for the old match | A store that an attempt has changed counts as opened |
 | A `mv` inside a store, outside a task, was refused, and failed the store all the same | The old name's removal came first | The new name is checked first |
 
-**Open.** `weir salvage STORE DEST` copies file by file. Of a failed version that has a last one, it gives the names that are there now, each with its last committed bytes. That is neither version.
+`weir salvage STORE DEST` copied name by name. Of a failed version that had a last one, it gave the names that were there by then, each with its last committed bytes, which is neither version. It now lists the last committed version as the saver does, and asks for each file by its generation. So it does for a part of a store, and for a folder above one. The test is `a_salvage_copies_the_last_version_with_the_names_that_it_had`.

@@ -8,4 +8,8 @@ Eight minutes later `weir status` was healthy, with `lost` 0 and no `lost_paths`
 
 **Cause,** by reading. `Shard::stats` counts every store that is owed among `unsaved`, but takes `lost` and `lost_paths` from the index of files alone. A nameless store that lacks a file is in neither.
 
-**Open.** `weir rm` of the path that `weir wait --saved` names is meant to give it up (`give_up_stores`). That was not tried here. There is no test but the outside check, in which it needs a crash of all nodes at the right moment.
+**Fix.** An owed version that has lost a file with no name counts as one lost file, and status names it as it names a deleted file. `weir wait --saved` advises `weir rm`.
+
+Two more of its kind were found by reading. A lost store stayed owed for ever once a later one at its path had been saved, and `weir rm` could not give it up while that one was there. Now the later one's copy strikes it off, if both are in one shard, and `weir rm` without `-r` gives it up and leaves the later one.
+
+**Test.** `stores saving::status_names_one_that_was_lost_unsaved_until_it_is_given_up_or_overtaken`.

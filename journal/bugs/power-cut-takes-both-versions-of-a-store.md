@@ -10,6 +10,8 @@
 
 **Cost.** A lookup and a question to each holder, for each version after the first. A task that has only locked a store for writing syncs its other outputs too.
 
-**Open.** Files that `--spill` has no room for stay in memory. A store that several tasks fill syncs only the files of those that have seen such a version or input.
+**A full spill.** At first, files that `--spill` had no room for stayed in memory, and both versions could still be lost. A version that replaces one on disk now goes beyond `--spill`, as a file does that replaces another, since the old one is about to give its room back. For a freed input the limit holds, as it does for files.
 
-**Test.** `stores faults::a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk`.
+**Open.** Of a store that several tasks fill, only the files of those tasks that have opened an input go to disk before that input is freed.
+
+**Tests.** In `stores faults`: `a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk` and `a_version_replaces_one_on_disk_only_from_a_disk_though_the_spill_has_no_room`.

@@ -21,6 +21,8 @@ pub(crate) struct Duties {
     /// The committed generations that it succeeds.
     olds: Vec<Old>,
     is_synced: bool,
+    /// Its store's commit will drop a version that is on a disk.
+    succeeds_disk: bool,
 }
 
 #[derive(Clone)]
@@ -75,7 +77,7 @@ impl<H: Host> Fs<H> {
         new: GenId,
         holders: &[Incarnation],
     ) -> bool {
-        let duties = Duties { olds: vec![old.into()], is_synced: false };
+        let duties = Duties { olds: vec![old.into()], ..Duties::default() };
         self.outlast_all(&duties, new, holders).await
             || self.locate(new).await.is_some_and(|it| it.generation.stowed.is_some())
     }
@@ -88,6 +90,9 @@ impl<H: Host> Fs<H> {
         new: GenId,
         holders: &[Incarnation],
     ) -> bool {
+        if duties.succeeds_disk {
+            return self.put_on_disk(new, holders, BEYOND_ALLOWANCE).await;
+        }
         for old in &duties.olds {
             if old.lacks_holders || self.may_be_on_disk(old.id, &old.holders).await {
                 return self.put_on_disk(new, holders, BEYOND_ALLOWANCE).await;
@@ -104,12 +109,22 @@ impl<H: Host> Fs<H> {
         self.0.replacing.note_sync(id);
     }
 
+    /// For a generation that grows here, in a store whose last version is on a disk: its commit waits for one too.
+    pub fn will_outlast_version(&self, id: GenId) {
+        self.0.replacing.0.lock().entry(id).or_default().succeeds_disk = true;
+    }
+
     /// For an `fsync` of a committed generation: puts it on a disk, if one has room for it.
     pub async fn sync_committed(&self, id: GenId) {
+        self.put_committed_on_disk(id, 0).await
+    }
+
+    /// It may go `spare_bytes` beyond that room.
+    pub async fn put_committed_on_disk(&self, id: GenId, spare_bytes: u64) {
         if let Some(found) = self.locate(id).await
             && matches!(found.generation.state, State::Committed(_))
         {
-            self.put_on_disk(id, &found.generation.holders, 0).await;
+            self.put_on_disk(id, &found.generation.holders, spare_bytes).await;
         }
     }
 }

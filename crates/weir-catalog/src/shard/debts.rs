@@ -254,7 +254,7 @@ impl Shard {
     pub(super) fn needs_saver(&self) -> bool {
         self.index.unsaved.first().is_some_and(|first| !first.is_lost)
             || self.errands.0.values().any(|errand| !errand.is_dormant())
-            || self.store_debts().any(|(_, is_lost)| !is_lost)
+            || self.store_debts().any(|it| !it.is_lost)
     }
 
     /// What counts as unsaved beside files.
@@ -343,12 +343,12 @@ impl Shard {
             |it: &Errand| matches!(it.action, Action::Mirror { .. }) && top.is_within(&it.path);
         let held = self.index.unsaved.range(..Owing::first(true, 0));
         let mut errands = self.errands.0.values().filter(|errand| errand.is_owed());
-        let stores = || self.store_debts().filter(|(it, _)| it.is_within(top) || top.is_within(it));
-        let lost_store = stores().find(|it| it.1).map(|(path, _)| (path.clone(), false));
+        let stores = || self.store_debts().filter(|it| it.path.is_within(top) || top.is_within(it.path));
+        let lost_store = stores().find(|it| it.is_lost).map(|it| (it.path.clone(), it.is_deleted));
         Unsaved {
             is_owed: errands.any(|it| it.path.is_within(top) || is_mirror_above(it))
                 || self.saving.thinned.is_open(top)
-                || stores().any(|(_, is_lost)| !is_lost)
+                || stores().any(|it| !it.is_lost)
                 || held.filter_map(|it| self.owed(it.id)).any(|file| is_within(&file)),
             lost: (self.lost_debts().find(is_within))
                 .map(|it| (it.path, it.left_at.is_some()))

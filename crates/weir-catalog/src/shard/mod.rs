@@ -799,12 +799,18 @@ impl Shard {
         };
         let mut files = self.index.counts();
         files.unsaved += self.other_debts() as u64;
+        let mut lost_paths = self.lost_stores();
+        for count in [&mut files.committed, &mut files.under_replicated, &mut files.lost] {
+            *count += lost_paths.len() as u64;
+        }
+        lost_paths.extend::<Vec<_>>(paths(&self.index.lost));
+        lost_paths.truncate(NAMED_IN_STATS);
         let without_result = self.read_without_result();
         ShardStats {
             files,
             without_result: without_result.len() as u64,
             without_result_paths: paths(&without_result),
-            lost_paths: paths(&self.index.lost),
+            lost_paths,
             failed_paths: paths(&self.index.failed),
             left_out: self.index.left_out.len() as u64,
             left_out_bytes: self.index.left_out_bytes.shown(),

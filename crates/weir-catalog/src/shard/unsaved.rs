@@ -291,7 +291,7 @@ impl Shard {
 }
 
 /// What follows its path in the name of a file that has lost that.
-fn suffix(id: GenId) -> String {
+pub(super) fn suffix(id: GenId) -> String {
     format!(" (deleted, {id})")
 }
 

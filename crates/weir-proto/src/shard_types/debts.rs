@@ -142,7 +142,7 @@ pub enum SavingQuery {
     /// Answered with [`Outcome::Numbers`]: all from [`SavingOp::LastNames`].
     LastNames(DirId),
     /// Answered with [`Outcome::Pages`]: the next names of an [`OwedStore`], from its `first` folder on, and there
-    /// `after` a name. There is no page if it is no longer owed.
+    /// `after` a name. There is no page if that version is no longer kept.
     Store { top: DirId, version: u64, first: usize, after: Option<Name> },
 }
 

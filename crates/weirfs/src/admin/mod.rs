@@ -135,6 +135,9 @@ pub enum Ask {
     Excuse(u64, Duration),
     /// `Option<String>`: what it waits for whenever that changes, and then `None`. It hangs up as it restarts.
     Restart,
+    /// `Some(StorePage)` for the folders of the last committed version of the store at or above this path, with their
+    /// whole paths, and then `None`. There are none if it has no such version.
+    LastVersion(Name),
 }
 
 /// How one server is.
@@ -317,6 +320,8 @@ pub enum Version {
     Attempt,
     /// That file.
     Renamed,
+    /// This file of a store's committed version, which may have lost its name.
+    Kept(weir_core::GenId),
 }
 
 #[derive(Serialize, Deserialize)]

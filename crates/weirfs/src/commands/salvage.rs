@@ -1,6 +1,6 @@
 //! `weir salvage`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_bytes::ByteBuf;
-use weir_core::{Kind, Name, NodeId};
+use weir_core::{Entry, Kind, Name, NodeId, StorePage};
 use weir_net::Conn;
 
 use crate::admin::{
@@ -54,7 +54,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         (_, true) => Version::Renamed,
         _ => Version::Previous,
     };
-    let salvage = Salvage { client: &client, version, force: args.force };
+    let mut salvage = Salvage { client: &client, version, force: args.force, kept: BTreeMap::new() };
     salvage.copy(&path, dest).await.with_context(|| format!("cannot salvage {shown}"))
 }
 
@@ -81,12 +81,46 @@ struct Salvage<'a> {
     client: &'a Client,
     version: Version,
     force: bool,
+    /// The folders of the stores that it has met, by their paths, as they were last committed.
+    kept: BTreeMap<Name, BTreeMap<Name, Entry>>,
 }
 
 impl Salvage<'_> {
-    async fn copy(&self, path: &Name, dest: PathBuf) -> Result<()> {
+    /// A store is copied as one version, whichever names a later one has added or removed.
+    async fn meet_store(&mut self, path: &Name) -> Result<()> {
+        if self.version != Version::Previous {
+            return Ok(());
+        }
+        let list = async |node| {
+            let mut conn = self.client.open(node, &Ask::LastVersion(path.clone())).await?;
+            let mut pages = Vec::<StorePage>::new();
+            while let Some(page) = self.client.while_alive(node, next_frame(&mut conn)).await? {
+                pages.push(page);
+            }
+            Ok(pages)
+        };
+        for StorePage { folder, entries, .. } in self.client.through_any(list).await? {
+            self.kept.entry(folder).or_default().extend(entries);
+        }
+        Ok(())
+    }
+
+    fn kept_entry(&self, path: &Name) -> Option<&Entry> {
+        let (folder, name) = path.split();
+        self.kept.get(&Name::from(folder))?.get(&Name::from(name))
+    }
+
+    async fn copy(&mut self, path: &Name, dest: PathBuf) -> Result<()> {
+        self.meet_store(path).await?;
         let inspect = async |node| self.client.ask(node, &Ask::Inspect(path.clone())).await;
-        let is_folder = matches!(self.client.through_any(inspect).await?, Facts::Dir(_));
+        let is_folder = match self.kept_entry(path) {
+            _ if self.kept.contains_key(path) => true,
+            Some(_) => false,
+            None if self.kept.is_empty() => {
+                matches!(self.client.through_any(inspect).await?, Facts::Dir(_))
+            }
+            None => bail!("its store's last committed version lacks it; --partial copies it"),
+        };
         if dest == Path::new("-") {
             ensure!(!is_folder, "it is a directory; name a place to copy it to");
             let (salvaged, bytes) = self.print(path).await?;
@@ -116,7 +150,9 @@ impl Salvage<'_> {
         path: &Name,
         copy: Option<Name>,
     ) -> Result<(Conn, Salvaged)> {
-        let (path, version) = (path.clone(), self.version);
+        let kept = self.kept_entry(path).and_then(Entry::file);
+        let version = kept.map_or(self.version, |file| Version::Kept(file.current.id));
+        let path = path.clone();
         let ask = match copy {
             Some(copy) => Ask::SalvageInto { path, version, copy },
             None => Ask::Salvage { path, version },
@@ -146,9 +182,13 @@ impl Salvage<'_> {
     async fn file(&self, path: &Name, dest: &Path) -> Result<(Salvaged, u64)> {
         let copy = async |node| {
             let (mut conn, mut salvaged) = self.open(node, path, None).await?;
-            let mode = match self.client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
-                crate::admin::Facts::Leaf(listed) => listed.entry.meta.mode,
-                _ => 0,
+            let inspect = Ask::Inspect(path.clone());
+            let mode = match self.kept_entry(path) {
+                Some(entry) => entry.meta.mode,
+                None => match self.client.ask_catalog(node, &inspect).await? {
+                    Facts::Leaf(listed) => listed.entry.meta.mode,
+                    _ => 0,
+                },
             };
             let draft = draft_for(dest, mode, self.force)?;
             if let Salvaged::Part { .. } = salvaged
@@ -164,8 +204,16 @@ impl Salvage<'_> {
         self.client.through_any(copy).await
     }
 
+    async fn list(&self, dir: &Name) -> Result<BTreeMap<Name, Entry>> {
+        if let Some(kept) = self.kept.get(dir) {
+            return Ok(kept.clone());
+        }
+        let listed = self.client.through_any(async |node| self.client.list(node, dir).await).await?;
+        Ok(listed.into_iter().map(|Listed { name, entry, .. }| (name, entry)).collect())
+    }
+
     /// Goes on past the files of which nothing can be had.
-    async fn folder(&self, top: &Name, dest: &Path) -> Result<()> {
+    async fn folder(&mut self, top: &Name, dest: &Path) -> Result<()> {
         let shown = text::path(dest);
         let is_taken = dest.read_dir().is_ok_and(|mut names| names.next().is_some());
         ensure!(self.force || !is_taken, "{shown} exists; name another place, or add --force");
@@ -179,9 +227,11 @@ impl Salvage<'_> {
                     strays.insert(found?.path());
                 }
             }
-            let list = async |node| self.client.list(node, &dir).await;
-            for Listed { name, entry, .. } in self.client.through_any(list).await? {
+            for (name, entry) in self.list(&dir).await? {
                 let (path, dest) = (dir.join(&name), dest.join(paths::as_path(&name)));
+                if entry.store.is_some() {
+                    self.meet_store(&path).await?;
+                }
                 strays.remove(&dest);
                 match &entry.kind {
                     // What a link in DEST leads to is outside DEST.

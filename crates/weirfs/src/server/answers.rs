@@ -92,6 +92,12 @@ impl Server {
             Ask::Notes(path) => return reply.send(&self.notes(&path)).await,
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
+            Ask::LastVersion(path) => {
+                for page in self.last_version(&path).await? {
+                    reply.send(&Some(page)).await?;
+                }
+                return reply.send(&None::<()>).await;
+            }
             Ask::Salvage { path, version } => {
                 return self.salvage(&path, version, None, reply).await;
             }
@@ -330,6 +336,16 @@ impl Server {
         reply.send::<[Listed]>(&[]).await
     }
 
+    /// What is to be salvaged.
+    async fn source(&self, path: &Name, version: Version) -> Result<File> {
+        let Version::Kept(id) = version else { return self.wreck(path).await };
+        let found = self.node.call(Request::Query(Query::Locate(id))).await?;
+        let Outcome::Located(Some(found)) = found else {
+            bail!("its store has changed; run this again")
+        };
+        Ok(File { current: found.generation, previous: None })
+    }
+
     /// The file at `path`. When a home is lost, its second claims what it has a moment after the
     /// file fails, so that is waited for.
     async fn wreck(&self, path: &Name) -> Result<File> {
@@ -350,7 +366,7 @@ impl Server {
         copy: Option<Name>,
         reply: &mut Reply,
     ) -> Result<()> {
-        let File { current, previous } = self.wreck(path).await?;
+        let File { current, previous } = self.source(path, version).await?;
         let renamed = current.brought.first().cloned();
         let wants_renamed = match (version, renamed.as_ref().and_then(|it| it.state.sum())) {
             (Version::Attempt, Some(sum)) if current.state.sum().is_none() => {
@@ -381,12 +397,12 @@ impl Server {
             let id = self.file(&copy).await?.1.current.id;
             self.node.call(Request::Shard(id.shard(), ShardOp::Incomplete(id, mark))).await?;
         }
-        self.send_survivor(path, generation, salvaged, reply).await
+        self.send_survivor((path, version), generation, salvaged, reply).await
     }
 
     async fn send_survivor(
         &self,
-        path: &Name,
+        (path, version): (&Name, Version),
         mut of: Generation,
         salvaged: Salvaged,
         reply: &mut Reply,
@@ -400,7 +416,7 @@ impl Server {
         loop {
             let piece = reading.read_vec(offset, PIECE_BYTES, false).await;
             if piece.is_err()
-                && let Ok(File { current: now, .. }) = self.wreck(path).await
+                && let Ok(File { current: now, .. }) = self.source(path, version).await
                 && now.id == of.id
                 && now.stowed != of.stowed
             {

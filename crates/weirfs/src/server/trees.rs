@@ -136,6 +136,13 @@ impl Server {
                 count => return Ok(count),
             },
         };
+        // Status may have named a lost store that had this one's path.
+        if !recursive
+            && entry.store.is_some()
+            && let count @ 1.. = self.node.give_up_lost(path).await?
+        {
+            return Ok(count);
+        }
         ensure!(recursive || !matches!(entry.kind, Kind::Dir(_)), "it is a directory; add -r");
         self.node.spoil_store(dir, "`weir rm` has removed a part of it").await?;
         let found = Walked { dir, path: path.clone(), entry };

@@ -81,3 +81,15 @@ fn a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk(
     let read = "cat raw/{added,worked}.ms/more raw/{remade,moved,new}.ms/table.f0";
     assert_eq!(cluster.task(2, "r", read).succeeds(), "two\n".repeat(5));
 }
+
+#[test]
+fn a_version_replaces_one_on_disk_only_from_a_disk_though_the_spill_has_no_room() {
+    let cluster = Cluster::builder(WEIR, SETS).spill("0").start();
+    make(&cluster, 0, "one");
+    cluster.down();
+    cluster.restart();
+    cluster.task(1, "flag", "echo two > raw/a.ms/more").succeeds();
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat raw/a.ms/{table.f0,more}").succeeds(), "one\ntwo\n");
+}

@@ -127,3 +127,30 @@ fn a_large_one_is_saved_before_it_is_freed() {
             == std::fs::read(cluster.scratch().join("big")).unwrap()
     );
 }
+
+#[test]
+fn status_names_one_that_was_lost_unsaved_until_it_is_given_up_or_overtaken() {
+    let cluster = Cluster::builder(WEIR, &format!("{SETS}{SAVED}")).spill("0").start();
+    let blocked = block(&cluster);
+    for set in ["a", "b", "c"] {
+        cluster.task(0, "w", &format!("set=raw/{set}.ms text=one; {BEGIN}")).succeeds();
+    }
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    cluster.wait_status("the losses", |it| it.files.more["lost"] == 3);
+    cluster.shell(0, "rm -r raw/*.ms").succeeds();
+    let status = cluster.status();
+    assert!(!status.healthy && status.files.more["lost"] == 3, "{status:?}");
+    assert_says(&status.more["lost_paths"].to_string(), &["raw/b.ms (deleted"]);
+    assert_says(&saved(&cluster, "raw/b.ms").fails(), &["weir rm"]);
+
+    make(&cluster, 0, "two");
+    cluster.task(0, "w", &format!("set=raw/c.ms text=two; {BEGIN}")).succeeds();
+    cluster.weir(&["rm", "raw/b.ms"]).succeeds();
+    cluster.weir(&["rm", "raw/c.ms"]).succeeds();
+    assert_eq!(cluster.status().files.more["lost"], 1);
+    drop(blocked);
+    cluster.wait_status("nothing owed", |it| it.healthy && it.files.more["unsaved"] == 0);
+    saved(&cluster, "raw/c.ms").succeeds();
+    assert_eq!(copy(&cluster), whole("two"));
+}

@@ -188,3 +188,24 @@ fn an_attempt_that_changes_a_newer_store_than_its_match_answers_for_that() {
     flagger.succeeds();
     assert_eq!(cluster.task(2, "r", "cat raw/a.ms/table.f0").succeeds(), "two\nflagged\n");
 }
+
+#[test]
+fn a_salvage_copies_the_last_version_with_the_names_that_it_had() {
+    let cluster = start("");
+    make(&cluster, 0, "one");
+    cluster.task(1, "flag", &line("", &format!("{FLAG}; exit 1"))).fails();
+    let salvage = |arguments: &[&str], dest: &str| {
+        let dest = cluster.scratch().join(dest);
+        cluster.weir(&[&["salvage"], arguments, &[dest.to_str().unwrap()]].concat())
+    };
+    let shown = |set: &str| cluster.shell(0, &format!("set=$SCRATCH/{set}; {SHOW}")).succeeds();
+    salvage(&["raw/a.ms"], "set").succeeds();
+    assert_eq!(shown("set"), whole("one"));
+    salvage(&["raw"], "all").succeeds();
+    assert_eq!(shown("all/a.ms"), whole("one"));
+    salvage(&["raw/a.ms/ANTENNA"], "part").succeeds();
+    assert_eq!(shown("part"), "./table.dat one\n");
+    assert_says(&salvage(&["raw/a.ms/QUALITY"], "new").fails(), &["--partial"]);
+    salvage(&["--partial", "raw/a.ms"], "attempt").succeeds();
+    assert_eq!(shown("attempt"), FLAGGED);
+}

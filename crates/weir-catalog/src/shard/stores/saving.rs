@@ -3,10 +3,18 @@
 use std::collections::VecDeque;
 
 use crate::shard::Shard;
-use crate::{DirId, Generation, Kind, Name, OwedStore, Refusal, State, StorePage, digest};
+use crate::shard::unsaved::suffix;
+use crate::{DirId, GenId, Generation, Kind, Name, OwedStore, Refusal, State, StorePage, digest};
 
 /// How many stores a shard lists at a time.
 const MOST_STORES: usize = 256;
+
+pub(in crate::shard) struct StoreDebt<'a> {
+    pub path: &'a Name,
+    /// A file of the version that is owed has no holder.
+    pub is_lost: bool,
+    pub is_deleted: bool,
+}
 
 fn copy_key(version: u64, path: &Name, save_to: &str) -> u64 {
     digest(version, [&path[..], save_to.as_bytes()])
@@ -37,19 +45,40 @@ impl Shard {
         if let Some(record) = self.record(top).ok().filter(|it| is_asked && it.version == version) {
             record.saved = copy_key(version, path, save_to);
             self.stores.owed.remove(&top);
+            // One that had the path before could no longer be saved there, should its files come back.
+            self.strike_off_lost(|at, its| at == path && its < version);
         }
     }
 
-    /// The paths under which stores are owed, each with whether a file of that version is lost.
-    pub(in crate::shard) fn store_debts(&self) -> impl Iterator<Item = (&Name, bool)> {
-        self.stores.owed.iter().map(|(top, path)| (path, self.lacks_a_file(*top)))
+    pub(in crate::shard) fn store_debts(&self) -> impl Iterator<Item = StoreDebt<'_>> {
+        self.stores.owed.iter().map(|(top, path)| StoreDebt {
+            path,
+            is_lost: self.lacks_a_file(*top),
+            is_deleted: self.stores.nameless.contains(top),
+        })
+    }
+
+    /// For `weir status`: the owed versions that have lost a file which no name stands for any more.
+    pub(in crate::shard) fn lost_stores(&self) -> Vec<Name> {
+        let lost = self.stores.owed.iter().filter_map(|(top, path)| {
+            let last = self.stores.records.get(top)?.last.as_ref()?;
+            last.files().find(|id| !self.index.lost.contains(id) && self.is_gone(*id))?;
+            let suffix = self.stores.nameless.contains(top).then(|| suffix(last.whole.id));
+            Some(Name::from(&[&path[..], suffix.unwrap_or_default().as_bytes()].concat()[..]))
+        });
+        lost.collect()
     }
 
     /// Strikes off the removed stores at or below `path` that have lost a file, and counts them.
     pub(in crate::shard) fn give_up_stores(&mut self, path: &Name) -> u64 {
+        self.strike_off_lost(|at, _| at.is_within(path))
+    }
+
+    /// `is_meant` is given each one's path and version.
+    fn strike_off_lost(&mut self, is_meant: impl Fn(&Name, u64) -> bool) -> u64 {
         let is_it = |top: &&DirId| {
-            self.stores.owed.get(top).is_some_and(|it| it.is_within(path))
-                && self.lacks_a_file(**top)
+            let owed = self.stores.owed.get(top).zip(self.stores.records.get(top));
+            owed.is_some_and(|(path, it)| is_meant(path, it.version)) && self.lacks_a_file(**top)
         };
         let tops = Vec::from_iter(self.stores.nameless.iter().filter(is_it).copied());
         tops.iter().for_each(|top| drop(self.stores.owed.remove(top)));
@@ -59,9 +88,13 @@ impl Shard {
 
     fn lacks_a_file(&self, top: DirId) -> bool {
         self.stores.records.get(&top).is_some_and(|record| match &record.last {
-            Some(last) => last.files().any(|id| self.generation(id).is_none_or(|it| it.is_lost())),
+            Some(last) => last.files().any(|id| self.is_gone(id)),
             None => record.unsound.lost > 0,
         })
+    }
+
+    fn is_gone(&self, file: GenId) -> bool {
+        self.generation(file).is_none_or(|it| it.is_lost())
     }
 
     pub(in crate::shard) fn owed_stores(&self, save_to: &str) -> Vec<OwedStore> {
@@ -90,7 +123,9 @@ impl Shard {
         (first, mut after): (usize, Option<Name>),
     ) -> Result<Vec<StorePage>, Refusal> {
         let mut room = StorePage::MOST_NAMES;
-        let record = self.stores.records.get(&top).filter(|_| self.stores.owed.contains_key(&top));
+        let is_committed =
+            || self.stand_in(top).is_some_and(|it| matches!(it.state, State::Committed(_)));
+        let record = self.stores.records.get(&top).filter(|it| it.last.is_some() || is_committed());
         let record = record.filter(|it| it.version == version).ok_or(Refusal::Changed)?;
         let folders =
             record.last.as_ref().map_or_else(|| self.folders_of(top), |it| it.folders.clone());

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use weir_core::{
-    Kind, Name, Outcome, OwedFile, OwedStore, SavingQuery, ShardId, StoreOp, StorePage,
-};
+use weir_core::{Kind, Name, OwedFile, OwedStore, StoreOp, StorePage};
 
 use super::Round;
 use super::copies::LEAST_COMMISSIONED_BYTES;
@@ -53,46 +51,18 @@ impl Round<'_> {
             for earlier in all {
                 self.saver.tell_saved(earlier).await?;
             }
-            let Some(pages) = self.pages_of(&store).await? else { return Ok(false) };
+            let (node, OwedStore { top, version, .. }) = (&self.saver.node, &store);
+            let pages = node.list_version(*top, *version).await.map_err(io::Error::other)?;
+            let Some(pages) = pages else { return Ok(false) };
             let parts = self.draft_parts(&store, pages).await;
-            let is_owed = !self.next_pages(&store, 0, None).await?.is_empty();
-            let Some(parts) = is_owed.then_some(parts).transpose()? else { return Ok(false) };
+            let is_kept = node.has_version(*top, *version).await.map_err(io::Error::other)?;
+            let Some(parts) = is_kept.then_some(parts).transpose()? else { return Ok(false) };
             let (target, store) = (self.target.clone(), store.clone());
             let install = move || target.install_store(&store, parts).map(|()| true);
             self.saver.node.on_target(&self.saver.save_to, install).await
         };
         let copied = copied.await;
         (store, copied)
-    }
-
-    async fn next_pages(
-        &self,
-        &OwedStore { top, version, .. }: &OwedStore,
-        first: usize,
-        after: Option<Name>,
-    ) -> io::Result<Vec<StorePage>> {
-        let shard: ShardId = top.shard();
-        match self.saver.query(shard, SavingQuery::Store { top, version, first, after }).await? {
-            Outcome::Pages(pages) => Ok(pages),
-            _ => Err(io::Error::other("the catalog gave no names")),
-        }
-    }
-
-    /// `None` if it is no longer owed.
-    async fn pages_of(&self, store: &OwedStore) -> io::Result<Option<Vec<StorePage>>> {
-        let (mut all, mut first, mut after) = (Vec::new(), 0, None);
-        loop {
-            let pages = self.next_pages(store, first, after.clone()).await?;
-            let Some(last) = pages.last() else { return Ok(None) };
-            let has_more =
-                pages.iter().map(|it| it.entries.len()).sum::<usize>() == StorePage::MOST_NAMES;
-            first += pages.len() - 1;
-            after = last.entries.last().map(|(name, _)| name.clone());
-            all.extend(pages);
-            if !has_more {
-                return Ok(Some(all));
-            }
-        }
     }
 
     /// Gives the names of the copy by their paths from its top, parents first.
