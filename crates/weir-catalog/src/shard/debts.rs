@@ -343,7 +343,8 @@ impl Shard {
             |it: &Errand| matches!(it.action, Action::Mirror { .. }) && top.is_within(&it.path);
         let held = self.index.unsaved.range(..Owing::first(true, 0));
         let mut errands = self.errands.0.values().filter(|errand| errand.is_owed());
-        let stores = || self.store_debts().filter(|it| it.path.is_within(top) || top.is_within(it.path));
+        let stores =
+            || self.store_debts().filter(|it| it.path.is_within(top) || top.is_within(it.path));
         let lost_store = stores().find(|it| it.is_lost).map(|it| (it.path.clone(), it.is_deleted));
         Unsaved {
             is_owed: errands.any(|it| it.path.is_within(top) || is_mirror_above(it))

@@ -76,7 +76,9 @@ impl Prompts {
         for (dir, waiting) in shard.index.kept_until.iter().filter(|_| is_freeing) {
             let seeming = std::cell::RefCell::new(Vec::new());
             prove(None, &|proof| {
-                let Some(view) = proof.outputs(dir).filter(|it| !it.is_empty()) else { return false };
+                let Some(view) = proof.outputs(dir).filter(|it| !it.is_empty()) else {
+                    return false;
+                };
                 let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
                 // Thousands may wait for one file, whose entry then lists them all.
                 for (name, kept) in &unproposed.chunk_by(|&(name, _)| name) {

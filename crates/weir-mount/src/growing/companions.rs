@@ -44,8 +44,9 @@ impl GrowingFiles {
         _ = tokio::time::timeout(COMMIT_LIMIT, ends).await;
         let mut committed = task.made.names.lock().files.clone();
         committed.extend(decided.iter().map(|it| it.id));
-        let save =
-            |id| self.node.put_committed_on_disk(id, if beyond(&id) { BEYOND_ALLOWANCE } else { 0 });
+        let save = |id| {
+            self.node.put_committed_on_disk(id, if beyond(&id) { BEYOND_ALLOWANCE } else { 0 })
+        };
         stream::iter(committed).for_each_concurrent(SAVED_AT_ONCE, save).await;
     }
 

@@ -54,7 +54,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         (_, true) => Version::Renamed,
         _ => Version::Previous,
     };
-    let mut salvage = Salvage { client: &client, version, force: args.force, kept: BTreeMap::new() };
+    let mut salvage =
+        Salvage { client: &client, version, force: args.force, kept: BTreeMap::new() };
     salvage.copy(&path, dest).await.with_context(|| format!("cannot salvage {shown}"))
 }
 
@@ -208,7 +209,8 @@ impl Salvage<'_> {
         if let Some(kept) = self.kept.get(dir) {
             return Ok(kept.clone());
         }
-        let listed = self.client.through_any(async |node| self.client.list(node, dir).await).await?;
+        let listed =
+            self.client.through_any(async |node| self.client.list(node, dir).await).await?;
         Ok(listed.into_iter().map(|Listed { name, entry, .. }| (name, entry)).collect())
     }
 
