@@ -33,7 +33,7 @@ pub struct Order {
     /// One of the constants below.
     pub kind: u64,
     pub offset: u64,
-    /// The size of the program's last call.
+    /// The size of the program's last call. In the answer that gives a ring, the FUSE inode that it is for.
     pub call_bytes: u64,
     /// One that the process has finished with, if any. In the answer, the one to use.
     pub ring: Address,
@@ -59,6 +59,15 @@ impl Order {
     pub const TAKES_WINDOW: u64 = 1 << 34;
     /// Added to the answer's kind if it is one.
     pub const IS_WINDOW: u64 = 1 << 35;
+    /// Added to a kind if the ring is of no use unless the task's step says `raw_closes = false`.
+    pub const NEEDS_DECLARATION: u64 = 1 << 36;
+    /// Added to the answer's kind if it does.
+    pub const IS_DECLARED: u64 = 1 << 37;
+
+    /// Its kind, with nothing added.
+    pub fn bare_kind(&self) -> u64 {
+        self.kind & u64::from(u32::MAX)
+    }
 
     /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]

@@ -45,6 +45,11 @@ pub struct Step {
     pub attempts: Option<u32>,
     /// See [`Pipeline::may_move`].
     pub speculate: Option<bool>,
+    // True by default, since a raw `dup2` beside another thread's `read` or `write` could misplace that
+    // call. Set to false, it makes such calls of 4 KiB about 20 times as fast in programs with threads.
+    // Do so unless a program is partly in Go, or makes its own system calls. See journal/rings-beside-threads.md.
+    /// Its programs may close or replace a descriptor other than through the C library's functions.
+    pub raw_closes: Option<bool>,
     // None by default, since only the user knows how long the work may take. It lets a night go on past
     // a task that hangs, and gains no speed. Set it for every step under `weir work`, well above its
     // slowest task. See journal/stuck-work.md.

@@ -92,6 +92,7 @@ fn step(node: &Node) -> Result<Step, Fault> {
             "sink",
             "attempts",
             "speculate",
+            "raw_closes",
             "time_limit",
         ],
     )?;
@@ -104,6 +105,7 @@ fn step(node: &Node) -> Result<Step, Fault> {
         sink: table.read("sink", Node::flag)?.unwrap_or_default(),
         attempts: table.read("attempts", Node::count)?,
         speculate: table.read("speculate", Node::flag)?,
+        raw_closes: table.read("raw_closes", Node::flag)?,
         time_limit: table.read("time_limit", wait_limit)?,
     })
 }

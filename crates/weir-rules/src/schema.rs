@@ -18,6 +18,11 @@ impl Pipeline {
                     "type": "boolean",
                     "default": true,
                 },
+                "raw_closes": {
+                    "description": "Its programs may close or replace descriptors by raw system calls. If not, small calls beside threads are much faster.",
+                    "type": "boolean",
+                    "default": true,
+                },
                 "handles_errors": {
                     "description": "A task that meets a failed input may still succeed.",
                     "type": "boolean",

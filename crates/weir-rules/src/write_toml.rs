@@ -40,6 +40,7 @@ fn step_lines(step: &Step) -> Vec<Line> {
         ("sink", step.sink.then(|| "true".into())),
         ("attempts", step.attempts.map(|attempts| attempts.to_string())),
         ("speculate", step.speculate.map(|speculate| speculate.to_string())),
+        ("raw_closes", step.raw_closes.map(|raw_closes| raw_closes.to_string())),
         time("time_limit", step.time_limit),
     ]
 }

@@ -464,7 +464,7 @@ impl Filesystem for Edge {
         let Some((order, handle)) = order.zip(self.fs.handles.get(fh.0).ok()) else {
             return reply.error(Errno::ENOTTY);
         };
-        if matches!(order.kind & !ring::Order::TAKES_WINDOW, ring::Order::READS | ring::Order::SEEKS) {
+        if matches!(order.bare_kind(), ring::Order::READS | ring::Order::SEEKS) {
             handle.file.note_look(false);
         }
         let rings = self.rings.clone();

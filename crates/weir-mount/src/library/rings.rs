@@ -76,8 +76,10 @@ pub(crate) async fn lend_ring(
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
     let is_opener = Arc::ptr_eq(&handle.opener, process);
     (is_opener || order.kind & Order::NEEDS_OPENER == 0).then_some(())?;
+    let is_declared = !fs.policy(&process.task).raw_closes;
+    (is_declared || order.kind & Order::NEEDS_DECLARATION == 0).then_some(())?;
     let takes_window = order.kind & Order::TAKES_WINDOW != 0;
-    let order = Order { kind: order.kind & !(Order::NEEDS_OPENER | Order::TAKES_WINDOW), ..order };
+    let order = Order { kind: order.bare_kind(), ..order };
     match order.kind {
         Order::POSITION => {
             return Some(Order { offset: handle.position.correct(order.offset), ..order });
@@ -143,7 +145,8 @@ pub(crate) async fn lend_ring(
     lent.thread.unpark();
     let kind = order.kind | if is_opener { Order::IS_OPENER } else { 0 };
     let kind = kind | if copy.is_some() { Order::IS_WINDOW } else { 0 };
-    Some(Order { kind, ring: lent.memory.address(), ..order })
+    let kind = kind | if is_declared { Order::IS_DECLARED } else { 0 };
+    Some(Order { kind, call_bytes: handle.file.fuse_ino, ring: lent.memory.address(), ..order })
 }
 
 /// The size of a ring on this node, and how many there may be.

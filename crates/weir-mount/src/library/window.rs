@@ -9,6 +9,7 @@ use weir_preload::ring::{LEAST_SEALED_BYTES, Order};
 use crate::calls::call::Call;
 use crate::fs::Fs;
 use crate::handles::handle::{Handle, Reader};
+use crate::library::outlet::attach;
 use crate::library::sealed;
 use crate::shared_memory::flow::{Flow, MAX_OFFSET, Space};
 use crate::shared_memory::slot::Kind;
@@ -57,16 +58,7 @@ impl Window {
         space.ring().open_window(copy, reader.coverage.get().is_some());
         let flow = Flow::open(space, 0..MAX_OFFSET, false, count);
         flow.extend(|_| MAX_OFFSET);
-        let is_current = || {
-            handle.file.reader().is_some_and(|it| Arc::ptr_eq(&it, &reader))
-                && handle.mappings_ahead().is_empty()
-        };
-        if !reader.ring_slot.attach(&flow, Kind::Window) {
-            flow.close();
-            return None;
-        } else if !is_current() {
-            flow.close();
-        }
+        attach(handle, &reader, &flow, Kind::Window)?;
         Some(Self { flow, reader })
     }
 

@@ -10,10 +10,11 @@ use super::kernel::{self, AT_FDCWD, Part};
 use super::maps::{PRIVATE, SHARED, map_sealed};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
+use super::private::{replace, replace_any};
 use super::sending::{self, Message};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
-use super::turns::{apart, apart_from_all};
+use super::turns::apart_from_all;
 use super::{controls, is_mounts, sizes};
 use crate::sys;
 
@@ -293,10 +294,10 @@ macro_rules! replacements {
 }
 
 replacements! {
-    dup2(fd: c_int, new: c_int) -> c_int = apart(new);
-    dup3(fd: c_int, new: c_int, flags: c_int) -> c_int = apart(new);
-    close_range(first: u32, last: u32, flags: c_int) -> c_int = apart_from_all();
-    closefrom(first: c_int) -> c_int = apart_from_all();
+    dup2(fd: c_int, new: c_int) -> c_int = replace(new);
+    dup3(fd: c_int, new: c_int, flags: c_int) -> c_int = replace(new);
+    close_range(first: u32, last: u32, flags: c_int) -> c_int = replace_any();
+    closefrom(first: c_int) -> c_int = replace_any();
     freopen(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
     freopen64(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
 }

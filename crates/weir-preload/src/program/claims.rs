@@ -2,7 +2,8 @@
 //!
 //! Linux does both in one step, so nothing of the program's may come between the two. Another thread or a
 //! signal's handler could give the descriptor's number to another file, read the gap, or end the process.
-//! Handlers are kept out by holding signals, and threads by a [turn](super::turns).
+//! Handlers are kept out by holding signals, and threads by a [turn](super::turns). Nothing keeps out another thread's
+//! raw system call, so beside threads the descriptor must be [private](super::private), or its step must declare that it makes none.
 
 use core::ffi::c_int;
 

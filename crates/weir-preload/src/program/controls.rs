@@ -42,11 +42,11 @@ pub unsafe fn run(
     ask_kernel: impl FnOnce() -> c_int,
 ) -> c_int {
     let is_held = || {
-        slots::with_ring(fd, |ring, _| {
+        slots::with_ring(fd, |ring, cursor| {
             // SAFETY: passed on to the caller.
             let terms = unsafe { (argument as *const Request).as_ref() }.and_then(|it| it.terms());
             let is_held = |terms| ring.is_log() && ring.header.log.lock.is(terms, sys::coarse_ns());
-            Some(terms.is_some_and(is_held) && kernel::is_marked(fd))
+            Some(terms.is_some_and(is_held) && cursor.fits(fd))
         })
     };
     if matches!(command, F_SETLK | F_SETLKW) && is_held() == Some(true) {

@@ -113,7 +113,7 @@ impl Transfer {
         if self.offset.is_none() {
             cursor.offset = cursor.end;
         }
-        self.may_use(ring, runs_on, claimed).then_some(offset)
+        self.may_use(ring, cursor, runs_on, claimed).then_some(offset)
     }
 
     /// Adds at least `len` bytes of the file to the log, from the mount.
@@ -127,6 +127,9 @@ impl Transfer {
         let parts = ring.parts(position, len).map(|(start, len)| Part { start, len });
         // SAFETY: the parts are in the ring, where the server has finished with them.
         (unsafe { kernel::read_at(self.stream.fd, &parts, offset) } == Some(len)).then_some(())?;
+        // A `pread` has no turn, so another thread may have replaced the descriptor.
+        (self.offset.is_none() || super::has_one_thread() || cursor.fits(self.stream.fd))
+            .then_some(())?;
         cursor.loaded = offset..offset + len as u64;
         publish(ring, Run { position, offset, was_read: true }, len as u64)
     }

@@ -72,6 +72,30 @@ pub fn identify(fd: c_int, path: &CStr) -> Option<Statx> {
     statx(fd, path, AT_STATX_DONT_SYNC, TYPE_AND_INODE).ok()
 }
 
+/// Two open files that agree in this give the same answer to every `pread` and `pwrite`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Likeness {
+    /// A `struct file_handle`, which names the FUSE inode. `stat` gives all versions of a file one number.
+    handle: [u32; 5],
+    mount_id: c_int,
+    flags: usize,
+}
+
+impl Likeness {
+    pub fn fuse_ino(&self) -> u64 {
+        u64::from(self.handle[2]) << 32 | u64::from(self.handle[3])
+    }
+}
+
+pub fn likeness(fd: c_int) -> Option<Likeness> {
+    let mut found = Likeness { handle: [12, 0, 0, 0, 0], ..Likeness::default() };
+    let (handle, mount_id) = (&raw mut found.handle as usize, &raw mut found.mount_id as usize);
+    let arguments = [fd as usize, c"".as_ptr() as usize, handle, mount_id, AT_EMPTY_PATH];
+    // SAFETY: the call fills in the mount's id, and as many bytes as the handle says that it has.
+    unsafe { call(sys::NAME_TO_HANDLE_AT, arguments) }.ok()?;
+    Some(Likeness { flags: fcntl(fd, F_GETFL, 0)?, ..found })
+}
+
 /// Has the kernel ask the server for the file's size.
 pub fn ask_size(fd: c_int) -> Result<(), c_int> {
     const SIZE: usize = 0x200;
@@ -104,11 +128,12 @@ fn fcntl(fd: c_int, command: usize, value: usize) -> Option<usize> {
 
 /// Whether a ring may read the file, and whether it may write it. `None` if the kernel would do
 /// something for a call that a ring would not.
-pub fn plain_access(fd: c_int) -> Option<(bool, bool)> {
+pub fn plain_access(fd: c_int, known: Option<Likeness>) -> Option<(bool, bool)> {
     const APPEND_SYNC: usize = O_APPEND | 0o10000;
     const ASYNC: usize = 0o20000;
     const RLIMIT_FSIZE: usize = 1;
-    let flags = fcntl(fd, F_GETFL, 0).filter(|flags| flags & ASYNC == 0)?;
+    let flags = known.map(|it| it.flags).or_else(|| fcntl(fd, F_GETFL, 0));
+    let flags = flags.filter(|flags| flags & ASYNC == 0)?;
     let may_write = flags & APPEND_SYNC == 0 && is_unlimited(RLIMIT_FSIZE);
     Some((matches!(flags & ACCESS_MODE, 0 | 2), may_write && matches!(flags & ACCESS_MODE, 1 | 2)))
 }

@@ -19,6 +19,7 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
+mod private;
 mod sending;
 mod sizes;
 mod slots;
@@ -49,6 +50,8 @@ static START: extern "C" fn() = start;
 
 /// Runs when the library is loaded.
 extern "C" fn start() {
+    // This comes first, so that a name which it does not find leaves nothing for `dlerror`.
+    private::find_keepers();
     originals::find_originals();
     // SAFETY: the name is a C string.
     let flag = unsafe { sys::dlsym(null_mut(), c"__libc_single_threaded".as_ptr()) };

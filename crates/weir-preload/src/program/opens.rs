@@ -4,10 +4,10 @@
 
 use core::ffi::{CStr, c_char, c_int};
 
-use super::creates;
 use super::kernel::{self, AT_FDCWD};
 use super::originals::original;
 use super::taking::{self, O_CLOEXEC};
+use super::{creates, private};
 
 unsafe fn open_file(
     dir_fd: c_int,
@@ -87,12 +87,29 @@ macro_rules! streams {
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char) -> isize {
             // SAFETY: passed on to the caller.
-            unsafe { open_stream(path, mode, || original::$name(path, mode)) }
+            unsafe {
+                let stream = open_stream(path, mode, || original::$name(path, mode));
+                if stream != 0 {
+                    private::adopt(original::fileno(stream));
+                }
+                stream
+            }
         }
     )*};
 }
 
 streams!(fopen fopen64);
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn fclose(stream: isize) -> c_int {
+    // SAFETY: passed on to the caller.
+    unsafe {
+        if stream != 0 {
+            private::forget(super::stdio::descriptor(stream as *const _));
+        }
+        original::fclose(stream)
+    }
+}
 
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn closedir(listing: isize) -> c_int {

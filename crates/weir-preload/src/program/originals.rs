@@ -141,6 +141,7 @@ originals! {
     fopen = c"fopen"(path: *const c_char, mode: *const c_char) -> isize;
     fopen64 = c"fopen64"(path: *const c_char, mode: *const c_char) -> isize;
     fdopen = c"fdopen"(fd: c_int, mode: *const c_char) -> isize;
+    fclose = c"fclose"(stream: isize) -> c_int;
     fileno = c"fileno"(stream: isize) -> c_int;
     dirfd = c"dirfd"(listing: isize) -> c_int;
     closedir = c"closedir"(listing: isize) -> c_int;

@@ -8,7 +8,8 @@ use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 
 use super::claims::Claim;
 use super::guarded::{Guarded, Lazy};
-use super::kernel::{self, Part};
+use super::kernel::{self, Likeness, Part};
+use super::private::{self, is_private};
 use super::{has_one_thread, turns};
 use crate::Address;
 use crate::ring::{Order, Ring};
@@ -53,6 +54,9 @@ pub struct Cursor {
     pub may_write: bool,
     /// The process has opened the file itself.
     pub is_opener: bool,
+    /// Its step closes and replaces descriptors only through the C library.
+    is_declared: bool,
+    likeness: Likeness,
     pub inode: u64,
     /// A guess at the descriptor's offset.
     pub offset: u64,
@@ -60,6 +64,22 @@ pub struct Cursor {
     pub end: u64,
     /// What was last fetched into its log.
     pub loaded: Range<u64>,
+}
+
+impl Cursor {
+    /// Whether the library hears of every call by which another thread could close or replace the descriptor.
+    pub fn hears_closes(&self, fd: c_int) -> bool {
+        has_one_thread() || self.is_declared || is_private(fd)
+    }
+
+    /// Whether the descriptor still means the ring's file. Its number is free before the server hears of a `close`.
+    pub fn fits(&self, fd: c_int) -> bool {
+        match self.hears_closes(fd) {
+            // The duplicate of another marked file has the mark too.
+            true => !turns::is_changing(fd) && kernel::is_marked(fd),
+            false => kernel::likeness(fd) == Some(self.likeness),
+        }
+    }
 }
 
 /// A mapped ring, which is kept from one file to the next.
@@ -187,26 +207,41 @@ impl Stream {
         if looks < LOOKS_AT_FIRST && !is_likely_large {
             return Some(());
         }
-        let (may_read, may_write) = kernel::plain_access(self.fd)?;
+        let likeness = claim.has_turn().then(|| kernel::likeness(self.fd)).flatten();
+        let (may_read, may_write) = kernel::plain_access(self.fd, likeness)?;
         ((may_write || !self.writes) && kernel::mark(self.fd)).then_some(())?;
         let kind = match (self.writes, seeks) {
             (true, _) => Order::WRITES,
             (_, true) => Order::SEEKS,
             _ => Order::READS,
         };
-        let needs_opener = self.writes && end.is_none() && claim.has_turn();
+        let will_claim = end.is_none() && claim.has_turn();
+        let is_exact =
+            !claim.has_turn() || is_private(self.fd) || !will_claim && likeness.is_some();
         let kind = kind | if kernel::has_addresses_to_spare() { Order::TAKES_WINDOW } else { 0 };
-        let kind = kind | if needs_opener { Order::NEEDS_OPENER } else { 0 };
+        let kind = kind | if will_claim && self.writes { Order::NEEDS_OPENER } else { 0 };
+        let kind = kind | if is_exact { 0 } else { Order::NEEDS_DECLARATION };
         let order = Order { kind, offset, call_bytes, ..Order::default() };
         let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {
-                    let is_opener = self.borrow(lease, order)?.kind & Order::IS_OPENER != 0;
+                    let Order { kind, call_bytes: fuse_ino, .. } = self.borrow(lease, order)?;
                     habit.has_window.store(lease.copy.len > 0, Relaxed);
-                    let (inode, end, loaded) = (file.inode, offset, 0..0);
-                    lease.cursor =
-                        Cursor { may_read, may_write, is_opener, inode, offset, end, loaded };
+                    lease.cursor = Cursor {
+                        may_read,
+                        may_write,
+                        is_opener: kind & Order::IS_OPENER != 0,
+                        is_declared: kind & Order::IS_DECLARED != 0,
+                        // A raw call may have replaced the descriptor during the question.
+                        likeness: likeness
+                            .filter(|it| it.fuse_ino() == fuse_ino)
+                            .unwrap_or_default(),
+                        inode: file.inode,
+                        offset,
+                        end: offset,
+                        loaded: 0..0,
+                    };
                     habit.slot.store(number, Relaxed);
                     Some(())
                 })
@@ -216,6 +251,8 @@ impl Stream {
 
     fn borrow(self, lease: &mut Lease, order: Order) -> Option<Order> {
         lease.drop_copy();
+        // Its last descriptor must not take the ring for its own, if the answer is lost.
+        lease.fd = -1;
         let answer = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
         (lease.fd, lease.calls) = (self.fd, 0);
         if answer.ring != lease.address && lease.replace(answer.ring).is_none() {
@@ -251,7 +288,7 @@ pub fn close_ring(fd: c_int) {
 
 /// Makes a `close`. A window goes first, so that its server need not keep the copy.
 pub fn close(fd: c_int, ask_kernel: impl FnOnce() -> c_int) -> c_int {
-    turns::apart(fd, || {
+    private::replace(fd, || {
         if habit(fd).has_window.load(Relaxed) {
             close_ring(fd);
         }

@@ -32,6 +32,15 @@ pub struct File {
 const ERROR_SEEN: c_int = 0x20;
 const NO_CANCELLING: c_int = 2;
 
+/// Unlike `fileno`, it leaves `errno` alone for a stream that has none.
+///
+/// # Safety
+/// It must be a stream.
+pub unsafe fn descriptor(file: *const File) -> c_int {
+    // SAFETY: passed on to the caller.
+    unsafe { (*file).fd }
+}
+
 /// Entries are found by their contents, so one that another library has replaced is left alone.
 pub fn divert() {
     // SAFETY: the name is a C string, and the table lasts as long as the process.

@@ -13,7 +13,7 @@ use super::kernel::{self, Part};
 use super::originals::original::pread;
 use super::padding::Start;
 use super::slots::{self, Cursor, Stream};
-use super::turns::{Turn, is_changing};
+use super::turns::Turn;
 use crate::ring::Ring;
 use crate::sys;
 
@@ -35,7 +35,7 @@ pub enum Outcome {
     Passed,
     /// The read needs the file to reach this far, and it may not yet.
     Early(u64),
-    /// A raw system call of another thread has replaced the descriptor, just as its offset was moved.
+    /// Against its step's declaration, a raw system call has replaced the descriptor as its offset was moved.
     Replaced,
 }
 
@@ -51,10 +51,13 @@ impl Transfer {
         super::originals::test_cancel();
         // A call that passed a thread which is asking for a ring would close that at once.
         while slots::has_ring(fd) || needs_turn && Turn::is_taken(fd) {
-            // Only the mark shows a raw `close` of which the server has yet to hear.
-            let is_fit = !needs_turn || claimed.take_turn(fd).is_some() && kernel::is_marked(fd);
+            let has_turn = needs_turn && claimed.take_turn(fd).is_some();
+            // A raw `dup2` could come between any look at the descriptor and the claim.
+            let is_fit = |cursor: &Cursor| {
+                !needs_turn || has_turn && cursor.hears_closes(fd) && cursor.fits(fd)
+            };
             let windowed = slots::with_window(fd, |ring, copy, cursor| {
-                is_fit.then_some(())?;
+                is_fit(cursor).then_some(())?;
                 // SAFETY: passed on to the caller, and the copy is mapped meanwhile.
                 let outcome = unsafe { self.read_window(ring, copy, cursor, &mut claimed) };
                 let is_lost = outcome.is_none() && !self.is_still_its_file(cursor, &claimed);
@@ -62,7 +65,7 @@ impl Transfer {
             });
             let outcome = windowed.or_else(|| {
                 slots::with_ring(fd, |ring, cursor| {
-                    (is_fit && claimed.range.is_none()).then_some(())?;
+                    (claimed.range.is_none() && is_fit(cursor)).then_some(())?;
                     // SAFETY: passed on to the caller.
                     unsafe { self.use_ring(ring, cursor, reach, (&mut claimed, &mut finished)) }
                 })
@@ -119,7 +122,7 @@ impl Transfer {
                 (_, true, true) if claimed.has_turn() && !cursor.is_opener => None,
                 (len, true, true) => self.write_log(ring, cursor, len, claimed),
                 (len, true, false) => self.read_log(ring, cursor, len, claimed),
-                (len, false, false) => self.read_in_order(ring, len, reach, claimed),
+                (len, false, false) => self.read_in_order(ring, cursor, len, reach, claimed),
                 (_, false, true) => None,
             }
         };
@@ -193,6 +196,7 @@ impl Transfer {
     unsafe fn read_in_order(
         self,
         ring: Ring<'_>,
+        cursor: &Cursor,
         len: usize,
         reach: u64,
         claimed: &mut Claim,
@@ -210,11 +214,11 @@ impl Transfer {
             let is_here = || {
                 self.offset.is_some() || kernel::move_offset(self.stream.fd, 0) == Some(position)
             };
-            return (self.may_use(ring, false, claimed) && is_here())
+            return (self.may_use(ring, cursor, false, claimed) && is_here())
                 .then_some(Outcome::Early(wanted));
         }
         let len = self.await_bound(ring, position, len).ok()?;
-        if !self.may_use(ring, true, claimed)
+        if !self.may_use(ring, cursor, true, claimed)
             || self.offset.is_none() && self.claim(ring, len, claimed)? != position
         {
             claimed.release_signals();
@@ -246,12 +250,10 @@ impl Transfer {
     /// Whether the ring is valid, and the descriptor still means its file. A live server closes the
     /// ring before any `close` returns, so only another thread could have had the number again sooner.
     /// Even so, the check is left out only where an offset that `runs_on` is a second witness, or a turn has begun with it.
-    pub fn may_use(self, ring: Ring<'_>, runs_on: bool, claimed: &Claim) -> bool {
+    pub fn may_use(self, ring: Ring<'_>, cursor: &Cursor, runs_on: bool, claimed: &Claim) -> bool {
         let is_alone = super::has_one_thread() && ring.header.is_tended();
         let is_sure = claimed.has_turn() || self.offset.is_none() && runs_on && is_alone;
-        // The duplicate of another marked file has the mark too.
-        let fd = self.stream.fd;
-        is_valid(ring) && (is_sure || !is_changing(fd) && kernel::is_marked(fd))
+        is_valid(ring) && (is_sure || cursor.fits(self.stream.fd))
     }
 
     /// Waits until the ring has the bytes or the room, and returns how many to move.

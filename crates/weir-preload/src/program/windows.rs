@@ -41,7 +41,7 @@ impl Transfer {
         }
         let runs_on = offset == start;
         ((runs_on || self.is_still_its_file(cursor, claimed))
-            && self.may_use(ring, runs_on, claimed))
+            && self.may_use(ring, cursor, runs_on, claimed))
         .then_some(())?;
         // SAFETY: each piece is memory of the caller's, and the range is inside the copy.
         unsafe {

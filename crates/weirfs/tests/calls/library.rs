@@ -9,8 +9,13 @@ fn share(cluster: &Cluster, arguments: &str) -> String {
     cluster.task(0, "write", &format!("$SCRATCH/sharing {arguments}")).succeeds()
 }
 
+/// Its writers have rings beside threads.
+fn declared() -> Cluster {
+    Cluster::start(WEIR, "steps.write.raw_closes = false")
+}
+
 fn assert_rotates(by: &str) {
-    let cluster = after("true");
+    let cluster = declared();
     let count: u64 = share(&cluster, &format!("rotate {by}")).trim().parse().unwrap();
     look(&cluster, &format!("cat * | cmp - <(seq -f %015.0f 0 {})", count - 1));
 }
@@ -27,27 +32,32 @@ fn a_signal_handlers_dup2_misplaces_no_write() {
 
 #[test]
 fn a_duplicate_that_gets_a_closing_number_writes_to_its_own_file() {
-    assert_eq!(share(&after("true"), "reuse thread"), "0\n");
+    assert_eq!(share(&declared(), "reuse thread"), "0\n");
+}
+
+#[test]
+fn so_does_one_that_gets_the_number_of_a_raw_close() {
+    assert_eq!(share(&after("true"), "reuse raw"), "0\n");
 }
 
 #[test]
 fn there_is_no_gap_below_an_offset_that_threads_share() {
-    assert_eq!(share(&after("true"), "share thread"), "0\n");
+    assert_eq!(share(&declared(), "share thread"), "0\n");
 }
 
 #[test]
 fn there_is_no_gap_below_an_offset_that_processes_share() {
-    assert_eq!(share(&after("true"), "share process"), "0\n");
+    assert_eq!(share(&declared(), "share process"), "0\n");
 }
 
 #[test]
 fn a_second_open_shows_no_gap_below_an_offset_that_processes_share() {
-    assert_eq!(share(&after("true"), "reopen process"), "0\n");
+    assert_eq!(share(&declared(), "reopen process"), "0\n");
 }
 
 #[test]
 fn sendfile_shows_no_gap_below_an_offset_that_processes_share() {
-    assert_eq!(share(&after("true"), "reopen process cached"), "0\n");
+    assert_eq!(share(&declared(), "reopen process cached"), "0\n");
 }
 
 /// Writes half of `a`, and sends its descriptor to a worker, which runs `work` once the sender has closed its own.

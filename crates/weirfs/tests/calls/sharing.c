@@ -1,7 +1,8 @@
 // rotate thread|handler: writes numbered records while dup2 switches files, and prints their count.
 // share thread|process: writes beside another writer, and prints how many reads below the offset had zeros.
 // reopen process [cached]: the same, and each read opens the file anew. It may go through the page cache.
-// reuse thread: threads write their own files through short-lived duplicates, and it prints how many files are wrong.
+// reuse thread|raw: threads write their own files through short-lived duplicates, and it prints how many files are wrong.
+//   With `raw` they close those past the C library.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -12,12 +13,13 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 // The library asks for a ring within the first few hundred calls of a round.
 enum { ROUNDS = 40, CALLS = 400, RECORD = 16 };
-static int out;
+static int out, is_raw;
 static struct { atomic_long written, rounds; } *shared;
 
 static void put(long number) {
@@ -78,7 +80,7 @@ static void *write_through_duplicates(void *number) {
   for (int round = 0; size < (off_t)sizeof seen - CALLS; round++) {
     int copy = dup(file);
     for (int calls = round % 3 ? 1 : CALLS / 4; calls--;) if (pwrite(copy, &letter, 1, size++) != 1) abort();
-    if (close(copy)) abort();
+    if (is_raw ? syscall(SYS_close, copy) : close(copy)) abort();
   }
   long is_wrong = pread(file, seen, sizeof seen, 0) != size;
   while (!is_wrong && size--) is_wrong = seen[size] != letter;
@@ -94,7 +96,7 @@ static int reuse_numbers(void) {
 }
 
 int main(int count, char **words) {
-  if (!strcmp(words[1], "reuse")) return reuse_numbers();
+  if (!strcmp(words[1], "reuse")) return is_raw = !strcmp(words[2], "raw"), reuse_numbers();
   int rotates = !strcmp(words[1], "rotate"), by_thread = !strcmp(words[2], "thread");
   shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   out = make(0);

@@ -20,6 +20,9 @@ use weir_testkit::Cluster;
 
 /// Any other name has no rule.
 const PIPELINE: &str = r#"
+[steps.make]
+raw_closes = false
+
 [[files]]
 path = "*.close"
 commit = "close"

@@ -84,10 +84,14 @@ fn builder() -> Builder {
     builder_with("")
 }
 
-/// With these keys for step `r`.
+/// With these keys for step `r`. Both steps have rings beside threads.
 fn builder_with(keys: &str) -> Builder {
-    let pipeline = format!("[steps.r]\nsink = true\n{keys}\n{PIPELINE}");
-    Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).env("WEIR_NO_PRELOAD", "0")
+    let steps = "[steps.w]\nraw_closes = false\n[steps.r]\nraw_closes = false\nsink = true";
+    builder_of(&format!("{steps}\n{keys}\n{PIPELINE}"))
+}
+
+fn builder_of(pipeline: &str) -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_weir"), pipeline).env("WEIR_NO_PRELOAD", "0")
 }
 
 fn cluster() -> Cluster {

@@ -193,11 +193,14 @@ int main(int count, char **words) {
     pthread_t other;
     MUST(!pthread_create(&other, 0, idle, 0));
     setvbuf(stdout, 0, _IOLBF, 0);
-    // It says when it has read so many bytes, and stops at the next line of input.
+    // Once it has read so many bytes, it says whether it has been lent a ring, and stops at the next line of input.
     FILE *stream = fopen(words[2], "r");
     MUST(stream);
     for (long left = atol(words[3]); left > 0; left -= 4096) MUST(fread(noise, 4096, 1, stream));
-    puts("read");
+    int has_ring = 0;
+    MUST(stream = fopen("/proc/self/maps", "r"));
+    for (char line[4096]; fgets(line, sizeof line, stream);) has_ring |= !!strstr(line, "memfd:weir-ring");
+    printf("ring %d\n", has_ring);
     getchar();
     _exit(0);
 }

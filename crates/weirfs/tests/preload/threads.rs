@@ -2,10 +2,13 @@
 
 use weir_testkit::{Cluster, wait_until};
 
-use crate::{builder_with, python};
+use crate::{builder_of, builder_with, python};
 
 fn cluster() -> Cluster {
-    let cluster = builder_with("handles_errors = true").start();
+    with_streams(builder_with("handles_errors = true").start())
+}
+
+fn with_streams(cluster: Cluster) -> Cluster {
     std::fs::write(cluster.scratch().join("streams.c"), include_str!("streams.c")).unwrap();
     cluster.shell(0, "cc -O1 -pthread $SCRATCH/streams.c -o $SCRATCH/streams").succeeds();
     cluster
@@ -15,19 +18,35 @@ fn run(cluster: &Cluster, step: &str, arguments: &str) -> weir_testkit::Running 
     cluster.task((step == "r").into(), step, &format!("exec $SCRATCH/streams {arguments}"))
 }
 
-fn seeds() -> u32 {
-    std::env::var("WEIR_SEEDS").map_or(3, |count| count.parse().unwrap())
+/// No step of it declares anything.
+fn undeclared() -> Cluster {
+    builder_of("files = [{ path = '**/*.*', writer = 'w', readers = ['r'] }]").start()
+}
+
+/// `WEIR_SEEDS=100..200` draws others.
+fn seeds() -> std::ops::Range<u32> {
+    let text = std::env::var("WEIR_SEEDS").unwrap_or("0..3".into());
+    let (start, end) = text.split_once("..").unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
 }
 
 #[test]
 fn seeded_streams_with_threads_forks_and_signals_match_a_plain_file() {
-    let cluster = cluster();
-    for seed in 0..seeds() {
+    assert_streams_match(&cluster());
+}
+
+#[test]
+fn so_do_those_of_a_step_that_may_make_raw_calls() {
+    assert_streams_match(&with_streams(undeclared()));
+}
+
+fn assert_streams_match(cluster: &Cluster) {
+    for seed in seeds() {
         let plain = |line: &str| cluster.shell(0, &format!("cd $SCRATCH; {line}")).succeeds();
-        let written = run(&cluster, "w", &format!("write {seed} .")).succeeds();
+        let written = run(cluster, "w", &format!("write {seed} .")).succeeds();
         assert_eq!(written, plain(&format!("./streams write {seed} .")), "seed {seed}");
         assert_eq!(cluster.shell(2, "cksum *.exit").succeeds(), plain("cksum *.exit"));
-        let read = run(&cluster, "r", &format!("read {seed} .")).succeeds();
+        let read = run(cluster, "r", &format!("read {seed} .")).succeeds();
         assert_eq!(read, plain(&format!("./streams read {seed} .")), "seed {seed}");
         cluster.shell(0, "rm *.exit").succeeds();
     }
@@ -45,16 +64,40 @@ fn seeded_calls_on_one_descriptor_beside_dup2_forks_and_signals_move_each_record
     let rules = |stream| {
         format!("{{ path = '{stream}/*/*', writer = 'w', readers = ['r'], stream = {stream} }}")
     };
-    let pipeline = format!("files = [{}, {}]", rules(false), rules(true));
+    let steps = "steps = { w.raw_closes = false, r.raw_closes = false }";
     let cluster =
-        Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).env("WEIR_NO_PRELOAD", "0").start();
+        builder_of(&format!("{steps}\nfiles = [{}, {}]", rules(false), rules(true))).start();
     let line = turns(&cluster);
-    for seed in 0..seeds() {
+    for seed in seeds() {
         let folder = format!("{}/{seed}", seed % 2 == 1);
         for (node, step, verb) in [(0, "w", "write"), (1, "r", "read")] {
             let plain = cluster.shell(0, &line(verb, seed, "$SCRATCH/plain")).succeeds();
             let said = cluster.task(node, step, &line(verb, seed, &folder)).succeeds();
             assert_eq!(said, plain.replace("by the", "past the"), "{verb}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn so_do_they_beside_a_raw_dup2_in_a_step_that_declares_nothing() {
+    let cluster = undeclared();
+    let line = turns(&cluster);
+    let line = |verb, folder| format!("export RAW=1; {}", line(verb, seeds().start, folder));
+    for (node, step, verb) in [(0, "w", "write"), (1, "r", "read")] {
+        let plain = cluster.shell(0, &line(verb, "$SCRATCH/plain")).succeeds();
+        assert_eq!(cluster.task(node, step, &line(verb, "raw")).succeeds(), plain, "{verb}");
+    }
+}
+
+#[test]
+fn a_stream_needs_no_declaration_until_its_program_asks_for_its_descriptor() {
+    let cluster = undeclared();
+    std::fs::write(cluster.scratch().join("private.cpp"), include_str!("private.cpp")).unwrap();
+    cluster.shell(0, "c++ -pthread $SCRATCH/private.cpp -o $SCRATCH/private").succeeds();
+    for kind in ["c", "c++"] {
+        for (step, verb) in [("w", "write"), ("r", "read")] {
+            let said = cluster.task(0, step, &format!("$SCRATCH/private {kind} {verb} a.{kind}"));
+            assert_eq!(said.succeeds(), "past the kernel\nby the kernel\n", "{kind} {verb}");
         }
     }
 }
@@ -73,7 +116,10 @@ fn a_follower_waits_only_for_the_bytes_that_it_has_asked_for() {
     let mut writer =
         python(&cluster, 0, "w", &format!("write_all('a.stream', {bytes}, 8192, True)"));
     writer.wait_for_output("paused");
-    run(&cluster, "r", &format!("follow a.stream {bytes}")).wait_for_output("read");
+    // It has the bytes here, so that a refill is sure to find some waiting.
+    cluster.task(1, "r", &format!("head -c {bytes} a.stream > /dev/null")).succeeds();
+    let mut reader = run(&cluster, "r", &format!("follow a.stream {bytes}"));
+    assert_eq!(reader.wait_for_output("\n"), "ring 1\n");
 }
 
 #[test]
@@ -83,7 +129,7 @@ fn a_ring_does_not_count_as_reading_to_the_end() {
     for left in [8192, 0] {
         let mut reader = run(&cluster, "r", &format!("follow a.fixed-once {}", (4 << 20) - left));
         reader.send_line("");
-        reader.succeeds();
+        assert_eq!(reader.succeeds(), "ring 1\n");
     }
     wait_until("it is freed", || std::fs::File::open(cluster.path(1, "a.fixed-once")).is_err());
 }

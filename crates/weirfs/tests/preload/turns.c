@@ -2,6 +2,7 @@
 // files. Every record must be moved exactly once, and in its mover's order.
 //   turns write|read SEED FOLDER: prints how many were, and then whether many calls went past the kernel.
 //   turns die SEED FOLDER: is killed as its threads write.
+// With RAW set, the descriptor is switched past the C library.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -13,6 +14,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -25,7 +27,7 @@ static struct {
     atomic_long calls, spared, moved, running;
     atomic_char seen[MOVERS][CALLS * MOST];
 } *shared;
-static int files[2], writes, dies, by_handler;
+static int files[2], writes, dies, by_handler, is_raw;
 static unsigned seed;
 static atomic_flag is_handling;
 
@@ -61,7 +63,8 @@ static int move(unsigned mover, unsigned *number, unsigned *dice) {
 
 static void switch_files(unsigned *dice) {
     int to = files[rand_r(dice) % 2];
-    MUST((rand_r(dice) % 2 ? dup2(to, FD) : dup3(to, FD, 0)) == FD);
+    if (is_raw) MUST(syscall(SYS_dup3, to, FD, 0) == FD);
+    else MUST((rand_r(dice) % 2 ? dup2(to, FD) : dup3(to, FD, 0)) == FD);
 }
 
 static void handle(int signal) {
@@ -129,7 +132,7 @@ static void check(const char *path) {
 
 int main(int count, char **words) {
     MUST(count == 4 && !chdir(words[3]));
-    writes = strcmp(words[1], "read"), dies = !strcmp(words[1], "die"), seed = atoi(words[2]);
+    writes = strcmp(words[1], "read"), dies = !strcmp(words[1], "die"), seed = atoi(words[2]), is_raw = !!getenv("RAW");
     shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     const char *paths[] = {"0.once", "1.once"};
     for (int n = 0; n < 2; n++) MUST((files[n] = open(paths[n], writes ? O_WRONLY | O_CREAT | O_TRUNC : O_RDONLY, 0644)) >= 0);

@@ -1,0 +1,88 @@
+//! Descriptors that `fopen` has made, and whose numbers the program has not been told.
+//!
+//! No thread can replace one by a raw system call, so a [claim](super::claims) on it is exact beside threads.
+//! C++'s file streams ask for the number before each call, and keep it to themselves.
+
+#![allow(clippy::missing_safety_doc)]
+
+use core::ffi::{CStr, c_int};
+use core::ptr::null_mut;
+use core::sync::atomic::Ordering::{Relaxed, SeqCst};
+use core::sync::atomic::{AtomicBool, AtomicUsize};
+
+use super::originals::original;
+use super::turns;
+use crate::sys;
+
+/// A descriptor with a higher number is never private.
+static IS_PRIVATE: [AtomicBool; 1024] = [const { AtomicBool::new(false) }; 1024];
+
+/// The functions by which libstdc++ reads, writes and seeks. Each asks within [`ASKS_WITHIN`] bytes of its start.
+const KEEPERS: [&CStr; 4] = [
+    c"_ZNSt12__basic_fileIcE6xsgetnEPcl",
+    c"_ZNSt12__basic_fileIcE6xsputnEPKcl",
+    c"_ZNSt12__basic_fileIcE8xsputn_2EPKclS2_l",
+    c"_ZNSt12__basic_fileIcE7seekoffElSt12_Ios_Seekdir",
+];
+const ASKS_WITHIN: usize = 96;
+static KEEPERS_AT: [AtomicUsize; KEEPERS.len()] = [const { AtomicUsize::new(0) }; KEEPERS.len()];
+
+pub fn find_keepers() {
+    // SAFETY: each name is a C string.
+    let found = KEEPERS.iter().map(|name| unsafe { sys::dlsym(null_mut(), name.as_ptr()) });
+    let found = found.take_while(|at| !at.is_null());
+    found.zip(&KEEPERS_AT).for_each(|(at, place)| place.store(at as usize, Relaxed));
+}
+
+pub fn is_private(fd: c_int) -> bool {
+    IS_PRIVATE.get(fd as usize).is_some_and(|it| it.load(SeqCst))
+}
+
+/// For a stream that `fopen` is about to return. Every program knows the standard numbers.
+pub fn adopt(fd: c_int) {
+    IS_PRIVATE.get(fd as usize).filter(|_| fd > 2).inspect(|it| it.store(true, SeqCst));
+}
+
+/// Makes a call that closes a descriptor, or puts another file under its number.
+pub fn replace<R>(fd: c_int, call: impl FnOnce() -> R) -> R {
+    forget(fd);
+    turns::apart(fd, call)
+}
+
+/// The same for a call that may do so to any.
+pub fn replace_any<R>(call: impl FnOnce() -> R) -> R {
+    (0..IS_PRIVATE.len() as c_int).for_each(forget);
+    turns::apart_from_all(call)
+}
+
+/// Returns once no call relies on the descriptor's being private.
+pub fn forget(fd: c_int) {
+    if is_private(fd) {
+        turns::apart(fd, || IS_PRIVATE.get(fd as usize).inspect(|it| it.store(false, SeqCst)));
+    }
+}
+
+unsafe extern "C" fn tell(stream: isize, caller: usize) -> c_int {
+    // SAFETY: passed on to the caller.
+    let fd = unsafe { original::fileno(stream) };
+    if !KEEPERS_AT.iter().any(|at| caller.wrapping_sub(at.load(Relaxed)) < ASKS_WITHIN) {
+        forget(fd);
+    }
+    fd
+}
+
+macro_rules! numbers {
+    ($($name:ident)*) => {$(
+        #[cfg(preloaded)]
+        #[unsafe(naked)]
+        #[unsafe(no_mangle)]
+        pub unsafe extern "C" fn $name(_stream: isize) -> c_int {
+            #[cfg(target_arch = "x86_64")]
+            core::arch::naked_asm!("mov rsi, [rsp]", "jmp {}", sym tell);
+            #[cfg(target_arch = "aarch64")]
+            core::arch::naked_asm!("mov x1, x30", "b {}", sym tell);
+        }
+    )*};
+}
+
+numbers!(fileno fileno_unlocked);
