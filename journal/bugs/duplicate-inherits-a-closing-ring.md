@@ -8,4 +8,5 @@ Three threads each wrote a file of their own, through short-lived duplicates. Al
 
 **Test.** `calls library::a_duplicate_that_gets_a_closing_number_writes_to_its_own_file`.
 
-**Open.** The library does not see a raw `close` or `dup2`. If another thread uses a duplicate under that number before that call has returned, a `pread` or `pwrite` can still reach the old file. This is reasoned from the same cause.
+**A raw `close`.** The library does not see one, so the same happened after it. Beside threads, a `pread` or `pwrite` now asks the kernel for its descriptor's FUSE inode and flags, unless [its step declares](../rings-beside-threads.md#raw-system-calls) that it makes no such call.
+So does a lock that is taken again. The test is `so_does_one_that_gets_the_number_of_a_raw_close`.
