@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{DirId, GenId, MadeFrom, Name};
+use weir_core::{DirId, GenId, GroupId, MadeFrom, Name};
 
 use super::scans::chunk_name;
 use super::{Crew, setup};
@@ -41,6 +41,9 @@ pub struct Scan {
     pub listing: [Duration; 2],
     /// From there until its plane is created.
     pub plane: [Duration; 2],
+    /// The time that the two directories' leaders take here from the scan's end to the last
+    /// listing, for each commit. It includes the next scan's creates, unless this is the last.
+    pub leaders: Duration,
 }
 
 /// When things happened in one scan, or how long they took.
@@ -51,6 +54,7 @@ struct Times {
     ends: Vec<Duration>,
     listed_at: Vec<Duration>,
     planes: Vec<Duration>,
+    leaders: Duration,
 }
 
 struct Plan {
@@ -114,9 +118,29 @@ pub fn measure(seed: u64, shape: Shape, cost: Cost) -> Result<Vec<Scan>, Violati
                 });
             }
         }
+        for scan in 0..shape.scans {
+            meter_leaders(&night, scan, readers.len(), &plan).await;
+        }
         crew.join(&night).await;
         plan.times.take().into_iter().map(Times::summary).collect()
     })
+}
+
+async fn meter_leaders(night: &Night, scan: usize, ranks: usize, plan: &Plan) {
+    let (sim, server) = (&night.sim, night.on(night.members()[0]));
+    server.sleep_until(plan.start_of(scan) + SCAN_LASTS / 2).await;
+    let mut nodes = Vec::new();
+    for top in ["raw", "cal"] {
+        let dir = server.find_dir(top, &format!("{scan:04}")).await;
+        nodes.push(night.replicas(GroupId::Shard(dir.shard()))[0]);
+    }
+    server.sleep_until(plan.start_of(scan + 1)).await;
+    sim.world().meter.nodes = nodes;
+    while plan.times.borrow()[scan].listed_at.len() < ranks {
+        sim.sleep(ms(1)).await;
+    }
+    let spent = std::mem::take(&mut sim.world().meter).spent;
+    plan.note(scan, |times| times.leaders = spent / (2 * times.closed_at.len() as u32));
 }
 
 impl Times {
@@ -131,6 +155,7 @@ impl Times {
             end_of_file: of(self.ends),
             listing: of(self.listed_at).map(|at| at - last_close),
             plane: of(self.planes),
+            leaders: self.leaders,
         }
     }
 }

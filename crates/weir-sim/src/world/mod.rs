@@ -4,6 +4,7 @@ mod disk;
 mod duties;
 mod levels;
 mod machine;
+mod meter;
 mod network;
 mod program;
 
@@ -17,10 +18,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustix::time::{ClockId, clock_gettime};
-use weir_core::{Effect, FetchJob, GenId, Input, NodeId, StandbyEffect};
+use weir_core::{Core, Effect, FetchJob, GenId, Input, NodeId, StandbyEffect};
 
 pub use self::disk::Disk;
 pub use self::machine::{Machine, Pid, Process, Stop};
+pub use self::meter::Meter;
 pub use self::network::{Network, Traffic, Weather};
 use self::program::{ProgramId, Programs};
 pub use self::program::{Server, Sim};
@@ -103,6 +105,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub ledger: Ledger,
+    pub meter: Meter,
     /// What each file's writer has written.
     pub written: BTreeMap<GenId, Content>,
     /// Tells the workload to finish what it is doing.
@@ -127,6 +130,7 @@ impl World {
             machines: (0..setup.nodes).map(|_| Machine::new(&mut rng)).collect(),
             network: Network::new(setup.weather),
             ledger: Ledger::new(setup.timeout, &setup.rules),
+            meter: Meter::default(),
             written: BTreeMap::new(),
             is_closing: false,
             events: 0,
@@ -285,14 +289,21 @@ impl World {
     pub fn input(&mut self, pid: Pid, input: Input) {
         let span = self.span(pid);
         tracing::trace!("{input:?}");
-        let (now, cost) = (self.clock(pid.node), self.setup.cost);
-        let Some(process) = self.process_mut(pid) else { return };
-        let ((), took) = cost.time(|| process.core.handle(now, input));
-        self.occupy(pid, took);
+        let now = self.clock(pid.node);
+        let Some(()) = self.run_core(pid, |core| core.handle(now, input)) else { return };
         drop(span);
         // As in the server, inputs that come together may share a poll.
         let has_more = self.process(pid).is_some_and(|process| !process.queued.is_empty());
         if self.rng.u8(..4) == 0 || has_more { self.poll_soon(pid) } else { self.poll(pid) }
+    }
+
+    /// The process is busy for as long as that takes.
+    fn run_core<T>(&mut self, pid: Pid, work: impl FnOnce(&mut Core) -> T) -> Option<T> {
+        let process = self.machines[usize::from(pid.node.0)].process.as_mut();
+        let core = &mut process.filter(|process| process.pid == pid)?.core;
+        let (done, took) = self.setup.cost.time(|| self.meter.run(pid.node, || work(core)));
+        self.occupy(pid, took);
+        Some(done)
     }
 
     fn span(&self, pid: Pid) -> tracing::span::EnteredSpan {
@@ -312,14 +323,13 @@ impl World {
 
     fn poll(&mut self, pid: Pid) {
         let (_span, now, time) = (self.span(pid), self.clock(pid.node), self.now);
-        let cost = self.setup.cost;
         let Some(process) = self.process_mut(pid) else { return };
         if process.poll_at <= time {
             process.poll_at = Duration::MAX;
         }
-        let (effects, took) = cost.time(|| process.core.poll(now));
-        let rest = process.core.deadline().saturating_sub(now.steady);
-        self.occupy(pid, took);
+        let poll = |core: &mut Core| (core.poll(now), core.deadline());
+        let Some((effects, deadline)) = self.run_core(pid, poll) else { return };
+        let rest = deadline.saturating_sub(now.steady);
         self.poll_by(pid, time + rest + Duration::from_micros(1));
         for effect in effects {
             self.perform(pid, effect);

@@ -150,7 +150,7 @@ impl World {
         message: Message,
     ) -> Option<(Message, u32)> {
         let mut bytes = Vec::new();
-        weir_core::encode(&message, &mut bytes).expect("a message encodes");
+        self.meter.run(from, || weir_core::encode(&message, &mut bytes)).expect("it encodes");
         for node in [from, to] {
             let traffic = self.network.traffic.entry(node).or_default();
             traffic.messages += 1;
@@ -158,8 +158,14 @@ impl World {
         }
         self.network.garbler.pass(&mut bytes);
         // In a large cluster, the receivers share one message's memory.
-        let is_decoded = self.machines.len() < 20 || self.setup.cost.core_percent > 0;
-        let decoded = if is_decoded { weir_core::decode(&bytes).ok()? } else { message };
+        let is_decoded = self.machines.len() < 20
+            || self.setup.cost.core_percent > 0
+            || self.meter.nodes.contains(&to);
+        let decoded = if is_decoded {
+            self.meter.run(to, || weir_core::decode(&bytes)).ok()?
+        } else {
+            message
+        };
         Some((decoded, bytes.len() as u32))
     }
 
