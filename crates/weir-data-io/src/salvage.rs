@@ -194,7 +194,10 @@ impl Salvage {
             return self.stowed;
         }
         let found = files.host.catalog.locate(id).await;
-        found.and_then(|it| it.stowed.as_deref().copied()).filter(Stowed::is_copy).or(self.stowed)
+        found
+            .and_then(|it| it.rare.stowed.as_deref().copied())
+            .filter(Stowed::is_copy)
+            .or(self.stowed)
     }
 
     /// The best first, whether no other node can have a better, and the nodes that have none.

@@ -30,9 +30,11 @@ impl Gate {
         let successors =
             |is_failed| Self::Successors(Successors { ours, copies: of.shape.copies, is_failed });
         match of.state {
-            State::Committed(sum) if ours.sum == Some(sum) => {
-                of.stowed.as_ref().map_or_else(|| successors(false), |file| Self::Overflow(**file))
-            }
+            State::Committed(sum) if ours.sum == Some(sum) => of
+                .rare
+                .stowed
+                .as_ref()
+                .map_or_else(|| successors(false), |file| Self::Overflow(**file)),
             State::Failed(_) if ours.extent_bytes > 0 => successors(true),
             State::Growing => Self::Release,
             _ => Self::Open,

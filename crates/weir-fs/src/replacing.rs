@@ -79,7 +79,7 @@ impl<H: Host> Fs<H> {
     ) -> bool {
         let duties = Duties { olds: vec![old.into()], ..Duties::default() };
         self.outlast_all(&duties, new, holders).await
-            || self.locate(new).await.is_some_and(|it| it.generation.stowed.is_some())
+            || self.locate(new).await.is_some_and(|it| it.generation.rare.stowed.is_some())
     }
 
     /// Puts `new` on the disk of one of its `holders` if it must be there, or has been synced and fits.

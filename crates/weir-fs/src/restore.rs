@@ -239,7 +239,7 @@ impl<H: Host> Fs<H> {
     async fn can_go_back(&self, step: &str, found: &Walked, file: &File) -> bool {
         let (directory, name) = found.path.split();
         // What a rename has brought here has not met this name's rule.
-        let former = file.previous.as_ref().and_then(|it| it.former.as_ref());
+        let former = file.previous.as_ref().and_then(|it| it.rare.former.as_ref());
         if former.is_some_and(|it| it.place != Some((found.dir, name.into())))
             || file.current.growing_behind().is_some()
             || file.current.dates.replaces_freed && file.previous.is_none()

@@ -53,7 +53,7 @@ impl Node {
                 let (_, entry) = self.resolve(&path, false).await.ok()?;
                 let input = entry
                     .generation(id)
-                    .filter(|it| it.stowed.is_none() && it.holders.len() > 1)?;
+                    .filter(|it| it.rare.stowed.is_none() && it.holders.len() > 1)?;
                 matches!(input.state, State::Committed(_)).then_some(())?;
                 Some(!self.0.data.may_be_on_disk(id, &input.holders).await)
             };
@@ -72,7 +72,8 @@ impl Node {
         let is_on_disk = |id| async move {
             match tokio::time::timeout(LOCATE_LIMIT, self.0.shell.find(Query::Sample, id)).await {
                 Ok(Some(Located { generation: file, .. })) => {
-                    file.stowed.is_some() || self.0.data.seems_on_disk(file.id, &file.holders).await
+                    file.rare.stowed.is_some()
+                        || self.0.data.seems_on_disk(file.id, &file.holders).await
                 }
                 Ok(None) => false,
                 Err(_) => true,

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::packed::{Pack, Packed};
 use crate::{
     DirId, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Mark, Meta, Name,
-    OwedAt, State, Sum,
+    OwedAt, SpecialCases, State, Sum,
 };
 
 /// The bits of a condensed entry's inode that are a hash. Those below are its shard, and the one
@@ -55,13 +55,13 @@ pub struct Trace {
     /// See [`Entry::uncopied`].
     #[serde(default, deserialize_with = "crate::added")]
     is_uncopied: bool,
-    /// See [`Generation::left_in`].
+    /// See [`SpecialCases::left_in`](crate::SpecialCases::left_in).
     #[serde(default, deserialize_with = "crate::added")]
     left_in: u32,
-    /// For a file that has been saved, what its copy is known by, and [`Generation::owed_at`].
+    /// For a file that has been saved, what its copy is known by, and [`SpecialCases::owed_at`](crate::SpecialCases::owed_at).
     #[serde(default, deserialize_with = "crate::added")]
     copy: Option<Box<(Fingerprint, Option<Box<OwedAt>>)>>,
-    /// See [`Generation::incomplete`].
+    /// See [`SpecialCases::incomplete`](crate::SpecialCases::incomplete).
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     incomplete: Option<Mark>,
 }
@@ -94,8 +94,9 @@ impl Entry {
 
 impl Trace {
     fn new(seed: u64, mode: u16, freed: &Generation, is_uncopied: bool) -> Option<Self> {
-        let (bytes, left_in) = (freed.state.sum()?.bytes, freed.left_in);
-        let copy = freed.fingerprint.map(|fingerprint| (fingerprint, freed.owed_at.clone()).into());
+        let (bytes, left_in) = (freed.state.sum()?.bytes, freed.rare.left_in);
+        let copy =
+            freed.fingerprint.map(|fingerprint| (fingerprint, freed.rare.owed_at.clone()).into());
         Some(Self {
             seed,
             mode,
@@ -103,7 +104,7 @@ impl Trace {
             is_uncopied,
             left_in,
             copy,
-            incomplete: freed.incomplete.clone(),
+            incomplete: freed.rare.incomplete.clone(),
         })
     }
 
@@ -115,13 +116,17 @@ impl Trace {
     fn entry(&self, name: &[u8]) -> Entry {
         let inode = self.seed ^ hash(name);
         let id = GenId { home: Incarnation(0), serial: inode };
+        let rare = SpecialCases {
+            left_in: self.left_in,
+            incomplete: self.incomplete.clone(),
+            owed_at: self.copy.as_ref().and_then(|copy| copy.1.clone()),
+            ..SpecialCases::default()
+        };
         let current = Generation {
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
             saved: !self.is_uncopied,
-            left_in: self.left_in,
-            incomplete: self.incomplete.clone(),
             fingerprint: self.copy.as_ref().map(|copy| copy.0),
-            owed_at: self.copy.as_ref().and_then(|copy| copy.1.clone()),
+            rare: rare.into(),
             ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };

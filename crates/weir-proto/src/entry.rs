@@ -1,10 +1,14 @@
 //! What the catalog records about a name and about a directory.
 
+mod forms;
+mod rare;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::rare::{Rare, SpecialCases};
 use crate::packed::Pack;
 use crate::{Attempt, Copies, DirId, GenId, Incarnation, Name};
 
@@ -93,112 +97,53 @@ pub struct File {
 impl File {
     pub fn raise_copies(&mut self, copies: Copies) {
         self.current.raise_copies(copies);
-        let kept = self.previous.as_deref_mut().into_iter().chain(&mut self.current.brought);
-        kept.chain(&mut self.current.behind).for_each(|it| it.raise_copies(copies));
+        self.others_mut().for_each(|it| it.raise_copies(copies));
+    }
+
+    /// Its generations beside the current one.
+    pub fn others_mut(&mut self) -> impl Iterator<Item = &mut Generation> {
+        let rare = self.current.rare.if_any_mut().into_iter();
+        let kept = rare.flat_map(|it| it.brought.iter_mut().chain(&mut it.behind));
+        self.previous.as_deref_mut().into_iter().chain(kept)
     }
 }
 
-/// One attempt at a file's contents.
+/// One attempt at a file's contents. It has only what a night's ordinary files need, since a leader's time
+/// in a burst goes on copying, encoding and decoding these.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Generation {
     pub id: GenId,
     pub shape: Shape,
     pub state: State,
     /// The live members that hold its bytes. Empty while it grows: ask its home.
     pub holders: Vec<Incarnation>,
-    /// A [reader](crate::Launch::reader) for each step that is done with it, under `keep = "until-read"`.
-    pub read_by: Vec<Arc<str>>,
-    /// Whether its `save_to` copy is in place or, once it is freed, on its way there.
-    pub saved: bool,
-    #[serde(default, deserialize_with = "crate::added")]
+    #[serde(default)]
     pub author: Option<Author>,
-    /// The generations that hard links have made of the same bytes. Some may be gone.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub twins: Vec<GenId>,
-    /// The other tasks that have written to it. The commit forgets these.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub joiners: Vec<Attempt>,
     /// What the commit keeps of the task that started it.
-    #[serde(default, deserialize_with = "crate::added")]
+    #[serde(default)]
     pub signature: Option<crate::Signature>,
-    /// Under `any_version`, what was committed at the path that its `until` names before it got its own
-    /// name. Those cannot have been made from it.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub outdated: Vec<GenId>,
-    /// Set while it is owed to `save_to` under a path that it has left.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub owed_at: Option<Box<OwedAt>>,
-    /// Set while it is kept only in case a later generation fails.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub former: Option<Box<Former>>,
-    /// The committed generations that a rename has brought to this name, beside
-    /// [`File::previous`]. They too are kept until a commit, and only a current one has any.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub brought: Vec<Generation>,
-    /// Log formats 5 to 8 have this. Nothing reads it.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub lost_inputs: Box<[u64]>,
-    /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub number: u64,
-    /// The unfinished generations between [`File::previous`] and this one, oldest first. One that
-    /// commits becomes the previous. Only a current one has any, and only until its commit.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub behind: Vec<Generation>,
-    /// It is older than its `any_version`, so [`Self::outdated`] may lack something.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub predates_keep: bool,
-    /// For a freed file that new rules send elsewhere, a digest of the folder that has its copy. Otherwise 0.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub left_in: u32,
-    /// The versions that its tasks had opened last of the files that are kept until its commit.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub made_from: Vec<crate::MadeFrom>,
-    /// It is unfinished, and has had another name.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub has_moved: bool,
-    /// Set while a task that has given it another time has yet to succeed.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub touch: Option<Box<Touch>>,
-    /// That of its latest `save_to` copy, unless that was made before log format 7.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub fingerprint: Option<Fingerprint>,
-    /// The size of the copy that it starts as, which it is shown with before it is filled. Its commit, or
-    /// [a cut](crate::ShardOp::Cut), makes this 0.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub start_bytes: u64,
-    /// The digests of the first few paths with listed readers that it has left since its commit.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub past_paths: Vec<u64>,
-    /// Set if it was made from a directory that fired short, or from a file that was cut short.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub incomplete: Option<crate::Mark>,
-    /// Its directory has fired short without this name. It does not count there, and listed readers do
-    /// not see it. Only a current one's means anything.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub is_left_out: bool,
-    /// The clean retry for which it has come back in place of a failed rewrite.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub restored_for: Option<Box<Attempt>>,
-    /// Its copy in the overflow. A committed one then has no holders.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub stowed: Option<Box<Stowed>>,
     /// Known only where some rule has `keep`, from [`Level::SETTLED`](crate::Level::SETTLED) on.
-    #[serde(default, deserialize_with = "crate::added")]
+    #[serde(default)]
     pub dates: crate::Dates,
-}
-
-/// Most have few of these fields set, and a leader's time in a burst goes on encoding and decoding them.
-impl Serialize for Generation {
-    #[rustfmt::skip]
-    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        crate::encoding::without_last_defaults!(self, to, Generation {
-            id, shape, state, holders, read_by, saved;
-            author, twins, joiners, signature, outdated, owed_at, former, brought, lost_inputs, number,
-            behind, predates_keep, left_in, made_from, has_moved, touch, fingerprint, start_bytes,
-            past_paths, incomplete, is_left_out, restored_for, stowed, dates
-        })
-    }
+    /// The versions that its tasks had opened last of the files that are kept until its commit.
+    #[serde(default)]
+    pub made_from: Vec<crate::MadeFrom>,
+    /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
+    #[serde(default)]
+    pub number: u64,
+    /// Whether its `save_to` copy is in place or, once it is freed, on its way there.
+    #[serde(default)]
+    pub saved: bool,
+    /// A [reader](crate::Launch::reader) for each step that is done with it, under `keep = "until-read"`.
+    #[serde(default)]
+    pub read_by: Vec<Arc<str>>,
+    /// That of its latest `save_to` copy, unless that was made before log format 7.
+    #[serde(default)]
+    pub fingerprint: Option<Fingerprint>,
+    /// All else. A new field belongs there.
+    #[serde(default)]
+    pub rare: Rare,
 }
 
 /// A generation's file in the overflow.
@@ -537,8 +482,8 @@ impl Entry {
     pub fn generations(&self) -> impl Iterator<Item = &Generation> {
         self.file().into_iter().flat_map(|file| {
             let File { current, previous } = file;
-            let kept = previous.as_deref().into_iter().chain(&current.brought);
-            [current].into_iter().chain(kept).chain(&current.behind)
+            let kept = previous.as_deref().into_iter().chain(&current.rare.brought);
+            [current].into_iter().chain(kept).chain(&current.rare.behind)
         })
     }
 
@@ -551,13 +496,13 @@ impl Entry {
     pub fn rolled_back(self) -> Option<Self> {
         let Kind::File(File { previous, .. }) = self.kind else { return None };
         let mut current = *previous?;
-        let meta = current.former.take().map_or(self.meta, |former| former.meta);
+        let meta = current.rare.former.take().map_or(self.meta, |former| former.meta);
         Some(Self { meta, kind: Kind::File(File { current, previous: None }), ..self })
     }
 
-    /// This entry's record of generation `id`. One that is [behind](Generation::behind) has lost the name.
+    /// This entry's record of generation `id`. One that is [behind](crate::SpecialCases::behind) has lost the name.
     pub fn generation(&self, id: GenId) -> Option<&Generation> {
-        let has_lost_name = self.file()?.current.behind.iter().any(|it| it.id == id);
+        let has_lost_name = self.file()?.current.rare.behind.iter().any(|it| it.id == id);
         self.record(id).filter(|_| !has_lost_name)
     }
 
@@ -618,37 +563,29 @@ impl Pack for Entry {
 
 impl Generation {
     pub fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
+        let (holders, signature, dates, made_from, number, saved, read_by, fingerprint, rare) =
+            Default::default();
         Self {
             id,
             shape,
             state: State::Growing,
-            holders: Vec::new(),
-            read_by: Vec::new(),
-            saved: false,
+            holders,
             author,
-            twins: Vec::new(),
-            joiners: Vec::new(),
-            former: None,
-            brought: Vec::new(),
-            lost_inputs: Box::default(),
-            behind: Vec::new(),
-            predates_keep: false,
-            signature: None,
-            outdated: Vec::new(),
-            owed_at: None,
-            number: 0,
-            left_in: 0,
-            fingerprint: None,
-            start_bytes: 0,
-            past_paths: Vec::new(),
-            incomplete: None,
-            is_left_out: false,
-            restored_for: None,
-            stowed: None,
-            dates: Default::default(),
-            made_from: Vec::new(),
-            has_moved: false,
-            touch: None,
+            signature,
+            dates,
+            made_from,
+            number,
+            saved,
+            read_by,
+            fingerprint,
+            rare,
+        }
+    }
+
+    /// Sets [`SpecialCases::is_left_out`].
+    pub fn leave_out(&mut self, is_left_out: bool) {
+        if self.rare.is_left_out != is_left_out {
+            self.rare.is_left_out = is_left_out;
         }
     }
 
@@ -665,7 +602,7 @@ impl Generation {
     pub fn failed_attempt(&self) -> Option<Attempt> {
         match (&self.state, self.author) {
             (State::Failed(_), Some(Author::Task(attempt))) => Some(attempt),
-            (State::Failed(_), Some(Author::CopiedRemains)) => self.joiners.first().copied(),
+            (State::Failed(_), Some(Author::CopiedRemains)) => self.rare.joiners.first().copied(),
             _ => None,
         }
     }
@@ -673,8 +610,10 @@ impl Generation {
     /// That task, and those that joined it. Their retries see what it replaced, once nothing
     /// [grows behind](Self::growing_behind) it.
     pub fn failed_attempts(&self) -> impl Iterator<Item = Attempt> {
-        let author = self.failed_attempt().filter(|_| !self.behind.iter().any(Self::is_nobodys));
+        let author =
+            self.failed_attempt().filter(|_| !self.rare.behind.iter().any(Self::is_nobodys));
         let joiners = self
+            .rare
             .joiners
             .iter()
             .copied()
@@ -689,28 +628,30 @@ impl Generation {
 
     /// The latest generation that may yet become the one before it.
     pub fn growing_behind(&self) -> Option<GenId> {
-        self.behind.iter().rev().find(|it| it.state == State::Growing).map(|it| it.id)
+        self.rare.behind.iter().rev().find(|it| it.state == State::Growing).map(|it| it.id)
     }
 
-    /// Whether it was at `path`, which it has left, once it was committed. See [`Self::past_paths`].
+    /// Whether it was at `path`, which it has left, once it was committed. See [`SpecialCases::past_paths`].
     pub fn was_committed_at(&self, path: &[u8]) -> bool {
-        self.past_paths.contains(&crate::digest(0, [path]))
+        self.rare.past_paths.contains(&crate::digest(0, [path]))
     }
 
     pub fn leave(&mut self, path: &[u8]) {
         const MOST_PAST_PATHS: usize = 16;
         if self.state.sum().is_some()
-            && self.past_paths.len() < MOST_PAST_PATHS
+            && self.rare.past_paths.len() < MOST_PAST_PATHS
             && !self.was_committed_at(path)
         {
-            self.past_paths.push(crate::digest(0, [path]));
+            self.rare.past_paths.push(crate::digest(0, [path]));
         }
     }
 
     /// Whether its readers may have to wait for a task's success, though it has committed.
     pub fn is_tentative(&self) -> bool {
-        self.restored_for.is_some() || self.shape.flaws.is_early || { self.shape.flaws.begun_by }
-            .is_some()
+        self.rare.restored_for.is_some() || self.shape.flaws.is_early || {
+            self.shape.flaws.begun_by
+        }
+        .is_some()
     }
 
     /// Whether it is only what survived of a failed generation.
@@ -721,7 +662,7 @@ impl Generation {
     /// Whether it was committed and has no whole copy.
     pub fn is_lost(&self) -> bool {
         matches!(self.state, State::Committed(_))
-            && (!self.has_copy() || self.stowed.as_ref().is_some_and(|it| it.is_damaged))
+            && (!self.has_copy() || self.rare.stowed.as_ref().is_some_and(|it| it.is_damaged))
     }
 
     /// Whether fewer live nodes hold it than should.
@@ -746,7 +687,7 @@ impl Generation {
     }
 
     pub fn is_in_overflow(&self) -> bool {
-        self.stowed.as_deref().is_some_and(Stowed::is_copy)
+        self.rare.stowed.as_deref().is_some_and(Stowed::is_copy)
     }
 }
 
@@ -783,41 +724,6 @@ impl Tally {
             State::Growing => &mut self.growing,
             State::Committed(_) | State::Freed(_) => &mut self.committed,
             State::Failed(_) => &mut self.failed,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::NodeId;
-    use crate::encoding::{load, store};
-
-    type Change = fn(&mut Generation);
-
-    #[test]
-    fn a_generation_is_encoded_up_to_its_last_field_that_is_set() {
-        let id = GenId { home: Incarnation::new(NodeId(1), 2), serial: 3 };
-        let mut generation = Generation::growing(id, Shape::default(), None);
-        let changes: [(usize, Change); 12] = [
-            (6, |it| it.saved = true),
-            (8, |it| it.twins = vec![it.id]),
-            (11, |it| it.outdated = vec![it.id; 2]),
-            (16, |it| it.number = 4),
-            (18, |it| it.predates_keep = true),
-            (19, |it| it.left_in = 5),
-            (20, |it| it.made_from = vec![crate::MadeFrom::new(b"a", b"b", it.id)]),
-            (21, |it| it.has_moved = true),
-            (24, |it| it.start_bytes = 6),
-            (25, |it| it.past_paths = vec![7]),
-            (27, |it| it.is_left_out = true),
-            (30, |it| it.dates.named_at = 8),
-        ];
-        for (fields, change) in changes {
-            change(&mut generation);
-            let bytes = store(&generation);
-            assert_eq!(load(&bytes), Ok(generation.clone()));
-            assert_eq!(load::<Vec<serde::de::IgnoredAny>>(&bytes).unwrap().len(), fields);
         }
     }
 }

@@ -102,7 +102,6 @@ pub enum Input {
 }
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "each is handled at once, and none is stored")]
 pub enum Effect {
     /// A message to this node itself is never emitted.
     Send {

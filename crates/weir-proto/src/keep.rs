@@ -126,7 +126,7 @@ impl Awaited {
             return true;
         }
         // Nothing says that `kept` went into it.
-        let may_be_unused = is_marked || is_cut_short || kept.is_left_out;
+        let may_be_unused = is_marked || is_cut_short || kept.rare.is_left_out;
         // An output may match the rule of its own inputs.
         rule.any_version && !may_be_unused && *path != self.path && self.came_after(kept)
     }
@@ -134,14 +134,14 @@ impl Awaited {
     /// Whether it was written, and came to its path, after `kept` got its name.
     fn came_after(&self, kept: &Generation) -> bool {
         // A condensed entry has lost its generation's id.
-        let was_there = kept.outdated.contains(&self.output.id)
-            || self.is_condensed && !kept.outdated.is_empty();
+        let was_there = kept.rare.outdated.contains(&self.output.id)
+            || self.is_condensed && !kept.rare.outdated.is_empty();
         // One that was made while its folder moved here has only the date of its bytes. One from below
         // `Level::SETTLED` has none, so nothing is older.
         let Dates { named_at, written_at, .. } = kept.dates;
         let is_older =
             self.output.dates.written_at < if named_at > 0 { named_at } else { written_at };
-        !(kept.predates_keep || was_there || is_older)
+        !(kept.rare.predates_keep || was_there || is_older)
     }
 }
 
@@ -175,8 +175,8 @@ mod tests {
             output.frees(&kept, &"raw".into(), &rules.files[0])
         };
         assert!(frees(|_, _| {}));
-        assert!(!frees(|kept, _| kept.is_left_out = true));
-        assert!(!frees(|_, output| output.incomplete = Some(crate::Mark::of("short"))));
+        assert!(!frees(|kept, _| kept.rare.is_left_out = true));
+        assert!(!frees(|_, output| output.rare.incomplete = Some(crate::Mark::of("short"))));
         assert!(!frees(|_, output| output.author = Some(crate::Author::CopiedRemains)));
         assert!(!frees(|_, output| output.holders.clear()));
     }

@@ -185,7 +185,7 @@ impl Roster {
 
     /// Tonight's clean retry for which `version` was restored. Until that has succeeded, it is an older version.
     pub fn retry_awaited_for(&self, version: &Generation) -> Option<Attempt> {
-        let retry = *version.restored_for.as_deref()?;
+        let retry = *version.rare.restored_for.as_deref()?;
         let step = self.rules.pipeline.steps.keys().find(|step| retry.is_of(step))?;
         (retry.number > self.night_began(step)).then_some(retry)
     }

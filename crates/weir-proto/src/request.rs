@@ -238,7 +238,7 @@ pub enum ShardOp {
     SetTwinMeta(GenId, MetaChange),
     /// Comes before a change in or below this directory.
     Note(DirId, crate::Note),
-    /// Adds to this generation's [`Generation::outdated`].
+    /// Adds to this generation's [`SpecialCases::outdated`](crate::SpecialCases::outdated).
     Outdate(GenId, Vec<GenId>),
     /// Takes back a failed generation: its name is restored, or removed if it was new. Refused with
     /// [`Refusal::Changed`] if something else is under the name by now.
@@ -255,7 +255,7 @@ pub enum ShardOp {
     Trail(crate::shard_types::TrailOp),
     /// Adds to this generation's [`Generation::made_from`].
     MadeFrom(GenId, Vec<crate::MadeFrom>),
-    /// In logs of formats 7 and 8, as is the next: sets this generation's [`Generation::touch`].
+    /// In logs of formats 7 and 8, as is the next: sets this generation's [`SpecialCases::touch`](crate::SpecialCases::touch).
     Touch(GenId, crate::Touch),
     /// Clears that, if it is this attempt's.
     KeepTouch(GenId, Attempt),
@@ -273,11 +273,11 @@ pub enum ShardOp {
         original: GenId,
         twin: GenId,
     },
-    /// Comes before a truncation to less than this generation's [`Generation::start_bytes`].
+    /// Comes before a truncation to less than this generation's [`SpecialCases::start_bytes`](crate::SpecialCases::start_bytes).
     Cut(GenId),
     /// What a restore needs.
     Leftover(crate::LeftoverOp),
-    /// Adds to an unfinished generation's [`Generation::incomplete`]. A commit is sent only after this is answered.
+    /// Adds to an unfinished generation's [`SpecialCases::incomplete`](crate::SpecialCases::incomplete). A commit is sent only after this is answered.
     Incomplete(GenId, crate::Mark),
     /// What has moved to the shared disk.
     Overflow(crate::OverflowOp),
@@ -390,9 +390,9 @@ pub struct Create {
 /// What the sender of a create knows of the file that it copies or changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Basis {
-    /// See [`Generation::start_bytes`].
+    /// See [`SpecialCases::start_bytes`](crate::SpecialCases::start_bytes).
     pub bytes: u64,
-    /// That file's [`Generation::twins`]. If it has gained one, the create is refused with [`Refusal::Changed`].
+    /// That file's [`SpecialCases::twins`](crate::SpecialCases::twins). If it has gained one, the create is refused with [`Refusal::Changed`].
     pub twins: Option<Vec<GenId>>,
     /// See [`Dates::replaces_removed`](crate::Dates::replaces_removed).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -430,7 +430,7 @@ pub enum Over {
     Anything,
     /// This generation, of which the new one is a copy, or it is refused with [`Refusal::Changed`].
     Generation(GenId),
-    /// In logs up to format 8. Nothing: it goes [behind](Generation::behind) this one, which must be growing under the name.
+    /// In logs up to format 8. Nothing: it goes [behind](crate::SpecialCases::behind) this one, which must be growing under the name.
     Behind(GenId),
     /// As `Anything`, but a missing name is refused with [`Refusal::NotFound`].
     Something,

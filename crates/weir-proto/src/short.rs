@@ -63,7 +63,7 @@ impl Display for Mark {
 impl Generation {
     /// The mark that whoever reads it at `path` takes on.
     pub fn mark(&self, path: &Name) -> Option<Mark> {
-        let mut mark = self.incomplete.clone();
+        let mut mark = self.rare.incomplete.clone();
         if self.is_cut_short() {
             let line = format!("{path:?} is only the part that survived its writer's failure");
             Mark::add(&mut mark, &Mark::of(&line));
@@ -73,9 +73,9 @@ impl Generation {
 }
 
 impl Entry {
-    /// See [`Generation::is_left_out`].
+    /// See [`SpecialCases::is_left_out`](crate::SpecialCases::is_left_out).
     pub fn is_left_out(&self) -> bool {
-        self.member().is_some_and(|member| member.is_left_out)
+        self.member().is_some_and(|member| member.rare.is_left_out)
     }
 
     /// An entry with only its inode and its kind, unless a listed reader's listing leaves it out.

@@ -45,10 +45,10 @@ impl Generation {
             sum,
             is_freed,
             is_lost: self.is_lost(),
-            restored_for: self.restored_for.as_deref().copied(),
-            is_marked: self.incomplete.is_some(),
+            restored_for: self.rare.restored_for.as_deref().copied(),
+            is_marked: self.rare.incomplete.is_some(),
             is_cut_short: self.is_cut_short(),
-            is_left_out: self.is_left_out,
+            is_left_out: self.rare.is_left_out,
         })
     }
 }

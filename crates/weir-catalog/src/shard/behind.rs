@@ -24,7 +24,8 @@ impl Shard {
         else {
             return true;
         };
-        let is_only_by = |it: &Generation, author| it.author == author && it.joiners.is_empty();
+        let is_only_by =
+            |it: &Generation, author| it.author == author && it.rare.joiners.is_empty();
         if old.state != State::Growing || is_only_by(old, Some(author)) {
             return !old.is_nobodys();
         }
@@ -34,9 +35,10 @@ impl Shard {
         // Tasks that take turns would pile them up. A task's later version stands for its earlier.
         kept.unfinished.retain(|it| it.author.is_none() || !is_only_by(it, old.author));
         let has_room = kept.unfinished.len() < MOST_BEHIND;
-        let mut displaced = Generation { brought: Vec::new(), behind: Vec::new(), ..old.clone() };
+        let mut displaced = old.clone();
+        (displaced.rare.brought, displaced.rare.behind) = Default::default();
         if self.following.is(Since::VersionsBehindAreKept) {
-            displaced.former = Some(Former::at(None, meta).into());
+            displaced.rare.former = Some(Former::at(None, meta).into());
         }
         kept.unfinished.extend(has_room.then_some(displaced));
         has_room
@@ -51,12 +53,12 @@ impl Shard {
         target: &Kept,
         output: &mut Output,
     ) {
-        moved.behind.iter().for_each(|it| output.release(it));
+        moved.rare.behind.iter().for_each(|it| output.release(it));
         let would_show_source = source.previous.is_some() && target.previous.is_none();
         if self.following.is(Since::FilesGrowBehind)
             && (would_show_source || !source.unfinished.is_empty())
         {
-            let former = source.previous.as_mut().and_then(|it| it.former.as_mut());
+            let former = source.previous.as_mut().and_then(|it| it.rare.former.as_mut());
             former.into_iter().for_each(|former| former.was_changed = true);
             moved.author.take_if(|author| matches!(author, Author::Task(_)));
         }
@@ -76,16 +78,14 @@ impl Shard {
         };
         if current.id != front
             || current.state != State::Growing
-            || current.behind.len() >= MOST_BEHIND
+            || current.rare.behind.len() >= MOST_BEHIND
         {
             return Err(Refusal::Changed);
         }
         // It has not met the rule whose `save_to` would publish it.
-        current.behind.push(Generation {
-            saved: true,
-            outdated: current.outdated.clone(),
-            ..interim
-        });
+        let mut interim = Generation { saved: true, ..interim };
+        interim.rare.outdated = current.rare.outdated.clone();
+        current.rare.behind.push(interim);
         self.enter(dir, &name, entry, output)
     }
 
@@ -104,9 +104,10 @@ impl Shard {
             self.put(dir, &name, Some(entry.clone()), output);
         }
         if let Kind::File(File { current, previous }) = &mut entry.kind {
-            let place = current.behind.iter().position(|it| it.id == committed.id);
-            current.behind.drain(..place.map_or(0, |place| place + 1));
+            let place = current.rare.behind.iter().position(|it| it.id == committed.id);
+            current.rare.behind.drain(..place.map_or(0, |place| place + 1));
             let own = committed
+                .rare
                 .former
                 .as_ref()
                 .filter(|_| self.following.is(Since::VersionsBehindAreKept));
@@ -115,7 +116,7 @@ impl Shard {
                 Meta { mtime_ns, ctime_ns: own.meta.ctime_ns.max(mtime_ns), ..own.meta }
             });
             let former = Former::at(Some((dir, name.clone())), meta);
-            *previous = Some(Generation { former: Some(former.into()), ..committed }.into());
+            previous.insert(committed.into()).rare.former = Some(former.into());
         }
         self.replace(dir, &name, Some(entry), output);
     }

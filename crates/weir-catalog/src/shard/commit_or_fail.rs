@@ -69,18 +69,18 @@ impl Shard {
             )));
         }
         committed.state = State::Committed(sum);
-        (committed.start_bytes, committed.dates.replaces_freed) = (0, false);
-        committed.dates.replaces_removed = false;
+        (committed.dates.replaces_freed, committed.dates.replaces_removed) = (false, false);
         committed.dates.follows_ns = self.followed_ns(&entry);
         if !made_from.is_empty() {
             committed.made_from.extend(made_from);
             committed.made_from.sort_unstable();
             committed.made_from.dedup();
         }
-        (committed.lost_inputs, committed.brought, committed.behind, committed.has_moved) =
-            Default::default();
-        if !matches!(committed.author, Some(Author::Remains(_))) {
-            committed.joiners = Vec::new();
+        if let Some(rare) = committed.rare.if_any_mut() {
+            (rare.start_bytes, rare.brought, rare.behind, rare.has_moved) = Default::default();
+            if !matches!(committed.author, Some(Author::Remains(_))) {
+                rare.joiners = Vec::new();
+            }
         }
         committed.author.take_if(|author| *author == Author::Unrepeatable);
         if let Some(Author::Task(task)) = committed.author {
@@ -121,10 +121,13 @@ impl Shard {
             {
                 return Err(Refusal::Changed);
             }
-            remains.current.predates_keep = entry.generations().any(|it| it.predates_keep);
+            remains.current.rare.predates_keep =
+                entry.generations().any(|it| it.rare.predates_keep);
         }
-        remains.current.outdated = entry.generations().flat_map(|it| it.outdated.clone()).collect();
-        remains.current.incomplete = entry.record(failed).and_then(|it| it.incomplete.clone());
+        remains.current.rare.outdated =
+            entry.generations().flat_map(|it| it.rare.outdated.clone()).collect();
+        remains.current.rare.incomplete =
+            entry.record(failed).and_then(|it| it.rare.incomplete.clone());
         self.put(from.0, &from.1, None, output);
         self.replace(dir, &name, Some(Entry { kind: Kind::File(remains), ..entry }), output);
         Ok(())
@@ -165,7 +168,8 @@ impl Shard {
     }
 
     pub(super) fn join(&mut self, id: GenId, joiner: Attempt, output: &mut Output) {
-        self.edit(id, output, |Generation { state, joiners, .. }| {
+        self.edit(id, output, |Generation { state, rare, .. }| {
+            let joiners = &mut rare.joiners;
             if state.sum().is_none() && joiners.len() < MOST_JOINERS && !joiners.contains(&joiner) {
                 joiners.push(joiner);
             }

@@ -175,7 +175,7 @@ impl Shard {
     fn overtake(&mut self, id: GenId, output: &mut Output) {
         if let Some(OwedFile { path, number, left_at: Some(left_at), .. }) = self.owed(id) {
             let owed_at = OwedAt { path, number, left_at, is_overtaken: true };
-            self.edit(id, output, |generation| generation.owed_at = Some(owed_at.into()));
+            self.edit(id, output, |generation| generation.rare.owed_at = Some(owed_at.into()));
         }
     }
 
@@ -274,7 +274,7 @@ impl Shard {
             dir,
             inode: entry.inode,
             version: entry.version,
-            meta: generation.former.as_ref().map_or(entry.meta, |former| former.meta),
+            meta: generation.rare.former.as_ref().map_or(entry.meta, |former| former.meta),
             generation,
         })
     }

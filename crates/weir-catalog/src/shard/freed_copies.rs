@@ -24,13 +24,14 @@ impl Shard {
     ) -> Option<Errand> {
         let (path, follows) = (to.path.join(name), self.follows_freed_copies());
         if self.save_to(&path).is_none() {
-            let left = freed.owed_at.as_deref_mut().filter(|it| follows && !it.is_overtaken)?;
+            let left =
+                freed.rare.owed_at.as_deref_mut().filter(|it| follows && !it.is_overtaken)?;
             left.is_overtaken = true;
             let protect = Errand::new(left.path.clone(), left.number, Action::Protect);
             return Some(Errand { at: Some(left.left_at), ..protect });
         }
         let OwedAt { path: path_left, number, left_at, is_overtaken } =
-            *freed.owed_at.take().filter(|left| follows || left.path != path)?;
+            *freed.rare.owed_at.take().filter(|left| follows || left.path != path)?;
         let from = Departure {
             save_to: self.save_to(&path_left)?.to_owned(),
             path: path_left,
@@ -42,7 +43,7 @@ impl Shard {
         freed.saved = follows;
         let (Likeness { sum, digest, mtime_ns }, dir) = (likeness, follows.then_some(dir));
         let is_cut_short = follows && freed.is_cut_short();
-        let incomplete = freed.incomplete.clone();
+        let incomplete = freed.rare.incomplete.clone();
         let carry = Action::Carry {
             from,
             sum,
@@ -70,7 +71,7 @@ impl Shard {
             && bytes == sum.bytes
             && [0, sum.crc].contains(&crc)
         {
-            (file.current.saved, file.current.left_in) = (false, 0);
+            (file.current.saved, file.current.rare.left_in) = (false, 0);
             self.put(dir, &name, Some(entry), output);
         }
         true

@@ -165,7 +165,7 @@ impl Shard {
 pub(super) fn free(generation: &mut Generation, output: &mut Output) {
     if let State::Committed(sum) = generation.state {
         generation.state = State::Freed(sum);
-        (generation.read_by, generation.stowed) = (Vec::new(), None);
+        (generation.read_by, generation.rare.stowed) = (Vec::new(), None);
         output.releases.extend(
             std::mem::take(&mut generation.holders)
                 .into_iter()
@@ -222,7 +222,7 @@ mod tests {
         assert_eq!(due_after(shard, ShardOp::Upkeep(Upkeep::Condense(vec![FILE]))), 0);
         let entry = shard.entry(DirId::ROOT, b"f").unwrap();
         assert!(entry.is_condensed());
-        assert_eq!(entry.file().unwrap().current.incomplete, Some(Mark::of("short")));
+        assert_eq!(entry.file().unwrap().current.rare.incomplete, Some(Mark::of("short")));
     }
 
     /// journal/bugs/freed-incomplete-files-fill-the-catalog.md

@@ -35,7 +35,7 @@ impl Shard {
             State::Freed(_) => Verdict::Discard,
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
             // The overflow may have lost it since.
-            State::Committed(_) if generation.stowed.is_some() => Verdict::Surplus,
+            State::Committed(_) if generation.rare.stowed.is_some() => Verdict::Surplus,
             // Any of them may be the one with the most.
             State::Failed(_) if self.following.is(Since::AnyoneHoldsRemains) => Verdict::Claim,
             _ if is_replaced || (is_needed() && !self.following.draining.contains(&holder)) => {

@@ -129,7 +129,7 @@ impl<'a> Judged<'a> {
             return None;
         }
         if let Some(OwedAt { path, number, left_at, is_overtaken }) =
-            generation.owed_at.as_deref().cloned()
+            generation.rare.owed_at.as_deref().cloned()
             && let Some(save_to) = self.pipeline.save_to(&path)
         {
             return Some(Debt { save_to, path, number, left_at: Some(left_at), is_overtaken });
@@ -193,14 +193,18 @@ impl Index {
         };
         let current = &file.current;
         count(self.tally.slot(&current.state), 1);
-        count(dir_tally.slot(&current.state), u64::from(judged.is_member && !current.is_left_out));
+        count(
+            dir_tally.slot(&current.state),
+            u64::from(judged.is_member && !current.rare.is_left_out),
+        );
         let kept_bytes = match &current.state {
             State::Growing => Some(0),
             State::Committed(sum) => Some(sum.bytes),
             State::Failed(failure) => Some(failure.safe_bytes),
             State::Freed(_) => None,
         };
-        if let Some(bytes) = kept_bytes.filter(|_| current.is_left_out && current.stowed.is_none())
+        if let Some(bytes) =
+            kept_bytes.filter(|_| current.rare.is_left_out && current.rare.stowed.is_none())
         {
             if is_held(current) {
                 mark(&mut self.unusable, current.id, add);
@@ -214,8 +218,8 @@ impl Index {
                 count(&mut self.freed, 1);
                 // A condensed name would pass for a whole file's, and for a member's.
                 let is_plain = !current.is_cut_short()
-                    && !current.is_left_out
-                    && (current.incomplete.is_none()
+                    && !current.rare.is_left_out
+                    && (current.rare.incomplete.is_none()
                         || judged.following.is(Since::MarksAreCondensed));
                 if !entry.is_condensed() && is_plain {
                     mark(&mut self.lately_freed, (entry.version, current.id), add);
@@ -240,7 +244,7 @@ impl Index {
         dir: &mut Tally,
     ) {
         let sign = if add { 1 } else { -1 };
-        if judged.is_member && !whole.is_left_out {
+        if judged.is_member && !whole.rare.is_left_out {
             let members = dir.slot(&whole.state);
             *members = members.wrapping_add_signed(sign);
         }
@@ -301,7 +305,7 @@ impl Index {
         if matches!(generation.state, State::Failed(_)) && !generation.holders.is_empty() {
             mark(&mut self.unusable, generation.id, add);
         }
-        if let Some(copy) = &generation.stowed {
+        if let Some(copy) = &generation.rare.stowed {
             let sign = if add { 1 } else { -1 };
             self.stowed = self.stowed.wrapping_add_signed(sign);
             self.stowed_bytes.count(copy.bytes, add);

@@ -59,9 +59,12 @@ pub(super) fn check_change(old: Option<&Entry>, new: &Entry) {
     let Some(file) = new.file().filter(|_| !new.is_condensed()) else { return };
     assert!(new.generations().map(|it| it.id).all_unique(), "a generation is twice in {new:?}");
     for kept in new.generations().skip(1) {
-        assert!(kept.brought.is_empty() && kept.behind.is_empty(), "{new:?} hides a generation");
+        assert!(
+            kept.rare.brought.is_empty() && kept.rare.behind.is_empty(),
+            "{new:?} hides a generation"
+        );
     }
-    for kept in file.previous.as_deref().into_iter().chain(&file.current.brought) {
+    for kept in file.previous.as_deref().into_iter().chain(&file.current.rare.brought) {
         assert!(kept.state.sum().is_some(), "{new:?} would go back to an unfinished version");
     }
     for generation in new.generations() {

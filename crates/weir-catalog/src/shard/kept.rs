@@ -16,18 +16,21 @@ use weir_proto::shard_types::Since;
 pub(super) struct Kept {
     pub previous: Option<Box<Generation>>,
     brought: Vec<Generation>,
-    /// See [`Generation::behind`].
+    /// See [`SpecialCases::behind`](crate::SpecialCases::behind).
     pub unfinished: Vec<Generation>,
     replaces_freed: bool,
     replaces_removed: bool,
 }
 
 impl Kept {
-    pub fn behind(self, current: Generation) -> File {
+    pub fn behind(self, mut current: Generation) -> File {
         let Self { previous, brought, unfinished, replaces_freed, replaces_removed } = self;
         let replaces_removed = replaces_removed || current.dates.replaces_removed;
         let dates = Dates { replaces_freed, replaces_removed, ..current.dates };
-        File { current: Generation { brought, behind: unfinished, dates, ..current }, previous }
+        if (&current.rare.brought, &current.rare.behind) != (&brought, &unfinished) {
+            (current.rare.brought, current.rare.behind) = (brought, unfinished);
+        }
+        File { current: Generation { dates, ..current }, previous }
     }
 }
 
@@ -42,18 +45,18 @@ impl Shard {
         let Some(File { mut current, previous }) = entry.file().cloned() else {
             return Kept::default();
         };
-        let brought = std::mem::take(&mut current.brought);
+        let brought = std::mem::take(&mut current.rare.brought);
         if !matches!(current.state, State::Committed(_)) {
             let replaces_freed = current.dates.replaces_freed
                 || matches!(current.state, State::Freed(_))
                     && self.following.is(Since::RewritesRecallFreeing);
-            let mut unfinished = current.behind;
+            let mut unfinished = std::mem::take(&mut current.rare.behind);
             unfinished.retain(|it| it.state == State::Growing || it.is_nobodys());
             let replaces_removed = current.dates.replaces_removed;
             return Kept { previous, brought, unfinished, replaces_freed, replaces_removed };
         }
         let place = self.dir(dir).is_ok_and(|dir| dir.info.exists).then(|| (dir, name.clone()));
-        current.former = self.keeps_all().then(|| Box::new(Former::at(place, entry.meta)));
+        current.rare.former = self.keeps_all().then(|| Box::new(Former::at(place, entry.meta)));
         Kept { previous: Some(Box::new(current)), brought, ..Kept::default() }
     }
 
@@ -103,16 +106,16 @@ impl Shard {
         }
         check_settled(current)?;
         check_repeatable(current)?;
-        let mut brought = current.brought.clone();
-        let former = failed.file().and_then(|it| it.previous.as_ref()?.former.clone());
-        let ways_back = former.iter().chain(brought.first().and_then(|it| it.former.as_ref()));
+        let mut brought = current.rare.brought.clone();
+        let former = failed.file().and_then(|it| it.previous.as_ref()?.rare.former.clone());
+        let ways_back = former.iter().chain(brought.first().and_then(|it| it.rare.former.as_ref()));
         for (dir, name) in ways_back.filter_map(|former| former.place.as_ref()) {
             self.check_known(*dir, name, None)?;
         }
         let mut entry = (failed.rolled_back())
             .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
         if let Kind::File(File { current, .. }) = &mut entry.kind {
-            current.restored_for = retry.map(Box::new);
+            current.rare.restored_for = retry.map(Box::new);
             // It may be a draft that was moved here, and that has never met this name's rule.
             if self.following.is(Since::RestoredVersionsFreeNothing) {
                 current.made_from = Vec::new();
@@ -127,23 +130,24 @@ impl Shard {
                 Refusal::Invalid(format!("{why}; `weir salvage` without --restore copies it"))
             })?;
             if let Kind::File(File { current, .. }) = &mut entry.kind {
-                (current.saved, current.brought) = (false, brought);
+                (current.saved, current.rare.brought) = (false, brought);
             }
             self.take_failed(dir, &name, None, output)?;
             self.note_crossing(dir, from_dir, output);
             return self.enter(from_dir, &from, entry, output);
         }
-        let origin = brought.first().and_then(|source| self.way_back(source.former.as_ref()?));
+        let origin = brought.first().and_then(|source| self.way_back(source.rare.former.as_ref()?));
         let source = origin.is_some().then(|| brought.remove(0));
         if let Kind::File(File { current, .. }) = &mut entry.kind {
-            (current.saved, current.brought) = (false, brought);
+            (current.saved, current.rare.brought) = (false, brought);
         }
         let Some(((from_dir, from), source)) = origin.zip(source) else {
             return self.enter(dir, &name, entry, output);
         };
         let old = self.take_failed(dir, &name, Some(entry), output)?;
-        let meta = source.former.as_ref().map_or(old.meta, |former| former.meta);
-        let current = Generation { former: None, saved: false, ..source };
+        let meta = source.rare.former.as_ref().map_or(old.meta, |former| former.meta);
+        let mut current = Generation { saved: false, ..source };
+        current.rare.former = None;
         let (inode, kind) = (self.new_inode(output), Kind::File(File { current, previous: None }));
         self.put(
             from_dir,

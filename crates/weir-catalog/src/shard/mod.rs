@@ -366,8 +366,8 @@ impl Shard {
             }
             ShardOp::Twin { generation, twin, is_linked } => {
                 self.edit(generation, output, |generation| {
-                    generation.twins.retain(|&other| other != twin);
-                    generation.twins.extend(is_linked.then_some(twin));
+                    generation.rare.twins.retain(|&other| other != twin);
+                    generation.rare.twins.extend(is_linked.then_some(twin));
                 })
             }
             ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
@@ -375,7 +375,7 @@ impl Shard {
             ShardOp::Fence(fence) => self.fence(&fence, output)?,
             ShardOp::Split(id, op) => return self.apply_split(id, op),
             ShardOp::Store(op) => return self.apply_store(member?, *op, output),
-            ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
+            ShardOp::Cut(id) => self.edit(id, output, |generation| generation.rare.start_bytes = 0),
             ShardOp::HasFlaws(id, flaws) => self.edit(id, output, |it| it.shape.flaws = flaws),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
@@ -422,18 +422,17 @@ impl Shard {
             ShardOp::LoseInput(generation, _) => self.edit(generation, output, |_| {}),
             ShardOp::Incomplete(id, mark) => self.mark_incomplete(id, &mark, output),
             ShardOp::MadeFrom(generation, inputs) => self.made_from(generation, inputs, output),
-            ShardOp::Touch(generation, touch) => {
-                self.edit(generation, output, |generation| generation.touch = Some(touch.into()))
-            }
+            ShardOp::Touch(generation, touch) => self
+                .edit(generation, output, |generation| generation.rare.touch = Some(touch.into())),
             ShardOp::KeepTouch(generation, by) => self.edit(generation, output, |generation| {
-                drop(generation.touch.take_if(|it| it.by == by))
+                drop(generation.rare.touch.take_if(|it| it.by == by))
             }),
             ShardOp::Outdate(generation, earlier) => {
-                self.edit(generation, output, |generation| generation.outdated.extend(earlier))
+                self.edit(generation, output, |generation| generation.rare.outdated.extend(earlier))
             }
             ShardOp::Date(id, dates, earlier) => self.edit(id, output, |generation| {
                 generation.dates.add(dates);
-                generation.outdated.extend(earlier);
+                generation.rare.outdated.extend(earlier);
             }),
             ShardOp::Unread { reader, stands } => return Ok(self.unread(reader, stands, output)),
             ShardOp::MarkRead { generations, step } => {
@@ -522,10 +521,10 @@ impl Shard {
         if let Some(Entry { kind: Kind::File(file), .. }) = &mut entry {
             file.current.take_number(dir.info.floor);
             file.raise_copies(judged.copies());
-            file.current.is_left_out = judged.is_member && dir.fired_without(name);
+            file.current.leave_out(judged.is_member && dir.fired_without(name));
         }
         if let Some(whole) = entry.as_mut().and_then(|it| it.store.as_mut()) {
-            whole.is_left_out = judged.is_member && dir.fired_without(name);
+            whole.leave_out(judged.is_member && dir.fired_without(name));
         }
         if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {
             self.index.uncopied.insert(id);
@@ -589,14 +588,15 @@ impl Shard {
             }
             output.release(gone);
             if let (State::Committed(sum) | State::Freed(sum), true) =
-                (&gone.state, gone.shape.streamed || gone.incomplete.is_some())
+                (&gone.state, gone.shape.streamed || gone.rare.incomplete.is_some())
             {
                 if self.departed.len() >= MAX_DEPARTED {
                     let oldest = self.departed.pop_front().map(|it| it.0);
                     self.departed_marks.pop_front_if(|it| Some(it.0) == oldest);
                 }
                 self.departed.push_back((gone.id, *sum, gone.holders.clone()));
-                self.departed_marks.extend(gone.incomplete.clone().map(|mark| (gone.id, mark)));
+                self.departed_marks
+                    .extend(gone.rare.incomplete.clone().map(|mark| (gone.id, mark)));
             }
         }
     }
@@ -605,8 +605,8 @@ impl Shard {
     fn edit(&mut self, id: GenId, output: &mut Output, change: impl FnOnce(&mut Generation)) {
         let Some((dir, name, mut entry)) = self.place(id) else { return };
         if let Kind::File(file) = &mut entry.kind {
-            let kept = file.previous.as_deref_mut().into_iter().chain(&mut file.current.brought);
-            match kept.chain(&mut file.current.behind).find(|kept| kept.id == id) {
+            let kept = file.others_mut().find(|kept| kept.id == id);
+            match kept {
                 Some(kept) => change(kept),
                 None => change(&mut file.current),
             }

@@ -227,7 +227,7 @@ impl Shard {
         }
         if let Some((seen, id)) = basis.twins.zip(moved_from.or(old_file.map(|it| it.current.id)))
             && let Some(changed) = self.generation(id).filter(|it| it.state.sum().is_some())
-            && !changed.twins.iter().all(|twin| seen.contains(twin))
+            && !changed.rare.twins.iter().all(|twin| seen.contains(twin))
         {
             return Err(Refusal::Changed);
         }
@@ -250,9 +250,9 @@ impl Shard {
             self.date(dir, output);
         }
         self.note_creator(dir, sender.node());
+        let (has_moved, start_bytes) = (moved_from.is_some(), basis.bytes);
         let file = kept.behind(Generation {
-            has_moved: moved_from.is_some(),
-            start_bytes: basis.bytes,
+            rare: crate::SpecialCases { has_moved, start_bytes, ..Default::default() }.into(),
             dates: crate::Dates { replaces_removed: basis.replaces_removed, ..Default::default() },
             ..Generation::growing(id, shape, author)
         });
@@ -311,7 +311,7 @@ impl Shard {
     ) -> Result<(), Refusal> {
         let (.., entry) = self.place(original).ok_or(Refusal::Changed)?;
         entry.file().filter(|file| file.current.id == original).ok_or(Refusal::Changed)?;
-        self.edit(original, output, |generation| generation.twins.push(twin));
+        self.edit(original, output, |generation| generation.rare.twins.push(twin));
         Ok(())
     }
 
@@ -552,8 +552,8 @@ fn moved(mut entry: Entry) -> Entry {
     entry.store.iter_mut().for_each(|whole| whole.read_by.clear());
     if let Kind::File(file) = &mut entry.kind {
         file.current.read_by.clear();
-        file.current.has_moved = file.current.state.sum().is_none();
-        (file.current.saved, file.current.number, file.current.left_in) = (false, 0, 0);
+        file.current.rare.has_moved = file.current.state.sum().is_none();
+        (file.current.saved, file.current.number, file.current.rare.left_in) = (false, 0, 0);
     }
     entry
 }

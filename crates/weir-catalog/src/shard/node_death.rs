@@ -131,7 +131,9 @@ impl Shard {
             let path = shard.path_of(generation.id).filter(|_| !is_freed)?;
             new.any_version_kept_until(&path)
                 .filter(|now| old.any_version_kept_until(&path).as_ref() != Some(now))?;
-            Some(Generation { predates_keep: true, ..generation.clone() })
+            let mut older = generation.clone();
+            older.rare.predates_keep = true;
+            Some(older)
         });
     }
 

@@ -55,17 +55,19 @@ impl Shard {
             State::Failed(_) => {}
             State::Committed(_) | State::Growing | State::Freed(_) => return Err(Refusal::Changed),
         }
-        if generation.stowed.as_ref().is_none_or(|listed| listed.worth() < copy.worth()) {
-            generation.stowed = Some(Box::new(copy));
+        if generation.rare.stowed.as_ref().is_none_or(|listed| listed.worth() < copy.worth()) {
+            generation.rare.stowed = Some(Box::new(copy));
         }
         self.edit(id, output, |old| *old = generation);
         Ok(())
     }
 
     fn note_check(&mut self, id: GenId, copy: Stowed, output: &mut Output) -> Result<(), Refusal> {
-        let Generation { state, stowed, .. } = self.staying_generation(id)?;
-        if matches!(state, State::Committed(_)) && stowed.is_some_and(|it| it.is_same_file(&copy)) {
-            self.edit(id, output, |it| it.stowed = Some(Box::new(copy)));
+        let Generation { state, rare, .. } = self.staying_generation(id)?;
+        if matches!(state, State::Committed(_))
+            && rare.stowed.as_ref().is_some_and(|it| it.is_same_file(&copy))
+        {
+            self.edit(id, output, |it| it.rare.stowed = Some(Box::new(copy)));
         }
         Ok(())
     }
@@ -102,7 +104,9 @@ impl Shard {
                 let first = after.map(super::places::key).unwrap_or_default();
                 let ids = self.places.ids_from(&first).filter(|&id| Some(id) != *after);
                 let ids = Vec::from_iter(ids.take(if self.index.stowed > 0 { PAGE } else { 0 }));
-                let files = ids.iter().filter_map(|&id| Some((id, *self.generation(id)?.stowed?)));
+                let files = ids
+                    .iter()
+                    .filter_map(|&id| Some((id, **self.generation(id)?.rare.stowed.as_ref()?)));
                 OverflowAnswer::Listed { files: files.collect(), next: ids.get(PAGE - 1).copied() }
             }
             OverflowQuery::Judge(files) => OverflowAnswer::Findings(
@@ -119,7 +123,7 @@ impl Shard {
                 None => Finding::Unwanted,
             };
         };
-        match (generation.state, generation.stowed) {
+        match (generation.state, generation.rare.stowed.as_ref()) {
             (State::Freed(_), _) => Finding::Unwanted,
             (_, Some(listed)) if listed.is_same_file(copy) => Finding::Wanted,
             (_, Some(listed)) if listed.worth() >= copy.worth() => Finding::Unwanted,

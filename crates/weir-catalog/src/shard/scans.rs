@@ -108,7 +108,7 @@ impl Shard {
     /// Comes after a commit, and before the firing that it may bring.
     pub(super) fn note_passage(&mut self, id: GenId, second: Incarnation, passage: Passage) {
         let Some((dir, name, entry)) = self.place(id) else { return };
-        let is_marked = entry.record(id).is_some_and(|it| it.incomplete.is_some());
+        let is_marked = entry.record(id).is_some_and(|it| it.rare.incomplete.is_some());
         let (dir, name) = match self.store_around(dir).map(|top| (top, self.store_entry(top))) {
             Some((_, Some((parent, name, _)))) if self.is_scan(parent) => (parent, name),
             Some((top, _)) => (top, name),

@@ -73,7 +73,7 @@ impl Shard {
     /// See [`ShardOp::Incomplete`](crate::ShardOp::Incomplete).
     pub(super) fn mark_incomplete(&mut self, id: GenId, mark: &Mark, output: &mut Output) {
         let Some(mut marked) = self.generation(id) else { return };
-        if marked.state.sum().is_none() && Mark::add(&mut marked.incomplete, mark) {
+        if marked.state.sum().is_none() && Mark::add(&mut marked.rare.incomplete, mark) {
             self.edit(id, output, |generation| *generation = marked);
         }
     }

@@ -86,7 +86,7 @@ impl Shard {
         let is_member = |(name, entry): &(Name, Entry)| {
             self.rules.pipeline.counts(rule, &dir.info.path, name)
                 && match entry.member() {
-                    Some(member) => !member.is_left_out,
+                    Some(member) => !member.rare.is_left_out,
                     None => !matches!(rule.commit, DirCommit::Files { .. }),
                 }
         };

@@ -77,7 +77,7 @@ impl Shard {
                 };
                 let owed_at =
                     OwedAt { path: path.clone(), number, left_at: at, is_overtaken: false };
-                generation.owed_at.get_or_insert(owed_at.into());
+                generation.rare.owed_at.get_or_insert(owed_at.into());
             });
         }
         entry
@@ -100,14 +100,14 @@ impl Shard {
         };
         let is_saved_here = self.save_to(&to.info.path.join(name)).is_some();
         if !matches!(current.state, State::Freed(_)) {
-            current.owed_at.take_if(|_| is_saved_here);
+            current.rare.owed_at.take_if(|_| is_saved_here);
         } else if let Some(errand) =
             likeness.and_then(|it| self.freed_arrival((&to.info, name), dir, (current, it), at))
         {
             self.add_errand(errand, at);
         }
         current.saved |= was_saved;
-        if is_saved_here || current.owed_at.is_some() {
+        if is_saved_here || current.rare.owed_at.is_some() {
             self.saving.arrived_at = at;
         }
         entry
@@ -131,7 +131,7 @@ impl Shard {
             if let Kind::File(File { current, .. }) = &mut left.kind
                 && (is_by_writer || matches!(current.state, State::Freed(_)))
             {
-                current.owed_at = None;
+                current.rare.owed_at = None;
             }
             if left != entry {
                 self.put(dir, name, Some(left), output);
@@ -153,7 +153,7 @@ impl Shard {
             return false;
         }
         let maker = entry.maker.clone().filter(|by| gone.is_result_before(**by));
-        let path = match (&gone.owed_at, self.dir(dir)) {
+        let path = match (&gone.rare.owed_at, self.dir(dir)) {
             (_, Ok(dir)) if maker.is_some() || self.stores.holds(gone.id) => {
                 dir.info.path.join(name)
             }
@@ -161,8 +161,9 @@ impl Shard {
             _ => return false,
         };
         let name = [&path[..], suffix(gone.id).as_bytes()].concat();
-        let meta = gone.former.as_ref().map_or(entry.meta, |former| former.meta);
-        let current = Generation { saved: true, brought: Vec::new(), former: None, ..gone.clone() };
+        let meta = gone.rare.former.as_ref().map_or(entry.meta, |former| former.meta);
+        let mut current = Generation { saved: true, ..gone.clone() };
+        (current.rare.brought, current.rare.former) = Default::default();
         let kind = Kind::File(File { current, previous: None });
         let nameless = self.make_nameless();
         self.put(
@@ -178,7 +179,7 @@ impl Shard {
     pub(super) fn settle(&mut self, id: GenId, copy: Option<Fingerprint>, output: &mut Output) {
         let Some((dir, name, entry)) = self.place(id) else { return };
         self.edit(id, output, |generation| {
-            generation.saved |= generation.owed_at.take().is_none();
+            generation.saved |= generation.rare.owed_at.take().is_none();
             generation.fingerprint = copy.or(generation.fingerprint);
             generation.dates.follows_ns.take_if(|_| copy.is_some());
         });
@@ -192,7 +193,7 @@ impl Shard {
         let previous = entry.file()?.previous.as_ref()?;
         let is_needed = self.following.is(Since::RewritesRecallCopies)
             && !self.rules.pipeline.targets().is_empty();
-        let own_ns = previous.former.as_ref().filter(|_| is_needed)?.meta.mtime_ns;
+        let own_ns = previous.rare.former.as_ref().filter(|_| is_needed)?.meta.mtime_ns;
         let own_ns = previous.fingerprint.map_or(own_ns, |copy| copy.mtime_ns);
         previous.dates.follows_ns.or(NonZeroI64::new(own_ns))
     }
@@ -257,7 +258,7 @@ impl Shard {
                 {
                     if follows && matches!(current.state, State::Freed(_)) {
                         let left_in = old.save_to(&info.path.join(&name)).map_or(0, folder_key);
-                        (current.saved, current.left_in) = (false, left_in);
+                        (current.saved, current.rare.left_in) = (false, left_in);
                     }
                     self.owe_again(&mut entry);
                     self.put(id, &name, Some(entry), output);
@@ -311,6 +312,6 @@ fn saves_alike(one: &Pipeline, other: &Pipeline) -> bool {
 pub(super) fn each_generation(entry: &mut Entry, mut change: impl FnMut(&mut Generation)) {
     if let Kind::File(File { current, previous }) = &mut entry.kind {
         change(current);
-        previous.as_deref_mut().into_iter().chain(&mut current.brought).for_each(change);
+        previous.as_deref_mut().into_iter().chain(&mut current.rare.brought).for_each(change);
     }
 }

@@ -126,7 +126,7 @@ async fn others(host: &Server, id: GenId, sum: Sum) -> Option<Vec<NodeId>> {
         .catalog
         .locate(id)
         .await
-        .filter(|it| it.state == State::Committed(sum) && it.stowed.is_none())?;
+        .filter(|it| it.state == State::Committed(sum) && it.rare.stowed.is_none())?;
     let nodes = found.holders.into_iter().map(Incarnation::node);
     Some(nodes.filter(|&node| Some(node) != host.net.me()).collect())
 }

@@ -41,7 +41,9 @@ impl File {
 
     /// Does nothing unless `found` has moved. It waits for as long as the disk cannot be reached.
     pub async fn read_from_overflow(self: &Arc<Self>, found: &Generation) {
-        let (&State::Committed(sum), Some(copy)) = (&found.state, &found.stowed) else { return };
+        let (&State::Committed(sum), Some(copy)) = (&found.state, &found.rare.stowed) else {
+            return;
+        };
         let (host, overflow) = (&self.files.host, self.files.host.store.overflow());
         let opened = tokio::select! {
             opened = overflow.open(self.id, **copy) => opened,
@@ -50,7 +52,8 @@ impl File {
         if let Some(blob) = opened.ok().filter(|blob| blob.sum() == Some(sum)) {
             return self.update(|file, cx| file.read_from_overflow(cx, blob, sum));
         }
-        let is_listed = host.catalog.locate(self.id).await.is_some_and(|it| it.stowed.is_some());
+        let is_listed =
+            host.catalog.locate(self.id).await.is_some_and(|it| it.rare.stowed.is_some());
         let error = if is_listed { ReadError::Damaged } else { ReadError::Gone };
         self.update(|file, cx| file.fail_reads(cx, &error));
     }

@@ -103,38 +103,9 @@ impl Catalog for View {
         let found = book.committed.get(&id).cloned().map(|(sum, mut holders)| {
             holders.retain(|holder| !book.retired.contains(holder));
             let state = State::Committed(sum);
-            Generation {
-                id,
-                shape: PLAIN,
-                state,
-                holders,
-                read_by: Vec::new(),
-                saved: false,
-                author: None,
-                twins: Vec::new(),
-                joiners: Vec::new(),
-                signature: None,
-                outdated: Vec::new(),
-                owed_at: None,
-                former: None,
-                brought: Vec::new(),
-                lost_inputs: Box::default(),
-                number: 0,
-                left_in: 0,
-                fingerprint: None,
-                start_bytes: 0,
-                past_paths: Vec::new(),
-                incomplete: None,
-                is_left_out: false,
-                restored_for: None,
-                stowed: book.stowed.get(&id).copied().map(Box::new),
-                made_from: Vec::new(),
-                has_moved: false,
-                dates: Default::default(),
-                touch: None,
-                behind: Vec::new(),
-                predates_keep: false,
-            }
+            let mut found = Generation { state, holders, ..Generation::growing(id, PLAIN, None) };
+            found.rare.stowed = book.stowed.get(&id).copied().map(Box::new);
+            found
         });
         Box::pin(async { found })
     }

@@ -13,7 +13,6 @@ pub struct Place {
     pub path: Name,
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is returned for each lookup, and never stored")]
 pub enum Walk {
     Found(Place, Entry),
     /// The first name on the path that does not exist.

@@ -20,7 +20,7 @@ pub fn others_retry(
     version: &Generation,
     caller: Option<Attempt>,
 ) -> Option<Attempt> {
-    let (retry, pipeline) = (*version.restored_for.as_deref()?, node.pipeline());
+    let (retry, pipeline) = (*version.rare.restored_for.as_deref()?, node.pipeline());
     let writer = pipeline.steps.keys().find(|step| retry.is_of(step))?;
     let is_tonights = retry.number > node.roster(|roster| roster.night_began(writer));
     (is_tonights && !caller.is_some_and(|it| it.is_of(writer))).then_some(retry)
@@ -66,7 +66,7 @@ fn early_writers(call: &impl Caller, path: &Name, current: &Generation) -> Optio
 
 /// Why `version` is not to be had before some task's success.
 pub fn doubt(version: &Generation) -> &'static str {
-    match version.restored_for {
+    match version.rare.restored_for {
         Some(_) => "it is an older version, restored for a retry",
         None => "it was committed early, for a task",
     }
@@ -74,7 +74,7 @@ pub fn doubt(version: &Generation) -> &'static str {
 
 /// The retry for which this was restored, or the tasks that may not be done with it, if the caller is to wait for those.
 pub fn awaited_tasks(call: &impl Caller, path: &Name, current: &Generation) -> Vec<Attempt> {
-    match current.restored_for {
+    match current.rare.restored_for {
         Some(_) => Vec::from_iter(awaited_retry(call, path, current)),
         None => early_writers(call, path, current).unwrap_or_default(),
     }

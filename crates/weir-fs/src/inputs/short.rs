@@ -44,7 +44,7 @@ pub async fn check_found(call: &impl Caller, place: &Place, entry: Option<&Entry
 /// Waits while it is not known whether `entry` will be a member, and gives `ENOENT` if it is not.
 /// True if something else is at `place` by then.
 pub async fn await_member(call: &impl Caller, place: &Place, entry: &Entry) -> Result<bool> {
-    match entry.member().is_none_or(|it| it.state.sum().is_some() && !it.is_left_out) {
+    match entry.member().is_none_or(|it| it.state.sum().is_some() && !it.rare.is_left_out) {
         true => Ok(false),
         false => Box::pin(await_verdict(call, place, entry)).await,
     }
@@ -62,7 +62,7 @@ async fn await_verdict(call: &impl Caller, place: &Place, entry: &Entry) -> Resu
     let current = |view: &DirView| view.get(name)?.member().cloned();
     let is_decided = |view: &DirView| match (current(view), view.info()) {
         // This node's own change may show before the firing does.
-        (Some(file), info) if file.is_left_out => info.short.is_some(),
+        (Some(file), info) if file.rare.is_left_out => info.short.is_some(),
         (Some(file), info) => file.state.sum().is_some() || info.fired || info.quorum.is_none(),
         (None, _) => true,
     };

@@ -14,7 +14,7 @@ pub fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
         State::Committed(_) | State::Freed(_) => safe_bytes,
         // A read of the bytes that it starts with waits until they are copied, or else for the commit.
         State::Growing => {
-            generation.shape.declared_bytes.unwrap_or(safe_bytes.max(generation.start_bytes))
+            generation.shape.declared_bytes.unwrap_or(safe_bytes.max(generation.rare.start_bytes))
         }
         State::Failed(_) => generation.shape.declared_bytes.unwrap_or(safe_bytes),
     }

@@ -35,7 +35,7 @@ pub(crate) async fn began_to_write(call: &Call, writer: &Handle, growing: &Arc<G
     bring_along(call, writer, growing).await;
     let entry = growing.named.last_entry();
     let Some(before) = entry.file().and_then(|file| file.previous.as_ref()) else { return };
-    let Some((sum, former)) = before.state.sum().zip(before.former.as_ref()) else { return };
+    let Some((sum, former)) = before.state.sum().zip(before.rare.former.as_ref()) else { return };
     // The log forgets a twin that has lost its name. All that shows one is its bytes and its time.
     let is_alike = |other: Entry| {
         other.inode != entry.inode

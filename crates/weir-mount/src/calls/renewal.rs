@@ -244,7 +244,7 @@ async fn follow_rename(call: &Call, named: &NamedFile) -> Result<()> {
     // A rename to a rule that is not met makes a copy, which its mover may keep growing for long.
     let is_copy = match now.current.state.sum() {
         Some(sum) => last.current.state.sum() == Some(sum),
-        None => now.current.has_moved,
+        None => now.current.rare.has_moved,
     };
     if now.current.id != last.current.id && !is_copy {
         call.fs.inodes.named(place, &entry);

@@ -38,7 +38,7 @@ pub(crate) async fn lend(call: &Call, handle: &Handle, order: Order) -> Option<O
         && is_own
         && is_read_only(call, &named.path())
         && fs.node.is_serving())
-        || named.last_entry().file().is_none_or(|file| !file.current.twins.is_empty())
+        || named.last_entry().file().is_none_or(|file| !file.current.rare.twins.is_empty())
         || !fs.handles.matching(may_write).is_empty()
     {
         return None;

@@ -77,7 +77,7 @@ impl Node {
     /// Whatever survives of a generation. Its reads end where that does.
     pub fn salvage(&self, generation: &Generation) -> Reading {
         let mut holders = generation.holders.clone();
-        let stowed = generation.stowed.as_deref().copied();
+        let stowed = generation.rare.stowed.as_deref().copied();
         let source = match generation.state {
             State::Committed(sum) => Source::Committed { sum, holders },
             State::Growing => Source::Failed { holders: vec![generation.id.home], stowed },

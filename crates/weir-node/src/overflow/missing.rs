@@ -50,7 +50,7 @@ impl Node {
         let mut files = Vec::new();
         let mut note = |entry: Entry| {
             let current = entry.file().map(|file| &file.current);
-            files.extend(current.and_then(|it| Some((it.id, **it.stowed.as_ref()?))));
+            files.extend(current.and_then(|it| Some((it.id, **it.rare.stowed.as_ref()?))));
         };
         match self.resolve(path, false).await {
             Ok((_, Entry { kind: Kind::Dir(dir), .. })) => {
@@ -109,7 +109,7 @@ impl Node {
         let overflow = self.0.store.overflow();
         let unsound = async {
             let found = self.0.shell.locate(id).await?;
-            let listed = *found.generation.stowed?;
+            let listed = *found.generation.rare.stowed.clone()?;
             let is_sound = overflow.check(id, listed).await;
             let copy =
                 Stowed { is_damaged: is_sound.map_or(listed.is_damaged, |it| !it), ..listed };

@@ -90,7 +90,7 @@ impl Node {
         let found = timeout(LOCATE_LIMIT, self.0.shell.locate(id)).await.ok().flatten();
         let is_committed = |it: &weir_core::Generation| matches!(it.state, State::Committed(_));
         let generation = found.map(|it| it.generation).filter(is_committed).ok_or(id)?;
-        if generation.stowed.is_none() {
+        if generation.rare.stowed.is_none() {
             self.stow(folder, &generation).await.ok_or(id)?;
         } else if !self.0.data.is_outlasted(&generation, 0).await {
             return Err(id);

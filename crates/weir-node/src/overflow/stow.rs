@@ -18,7 +18,7 @@ impl Node {
             State::Failed(_) => {
                 let best = reading.survivor().await.ok()?;
                 // A node's copy is chosen over one that is as good only if that is damaged.
-                let listed = generation.stowed.as_ref().map(|it| it.worth());
+                let listed = generation.rare.stowed.as_ref().map(|it| it.worth());
                 if best.node.is_some()
                     && listed >= Some((best.recency, best.bytes))
                     && best.bytes > 0
@@ -37,7 +37,9 @@ impl Node {
             recency,
             is_damaged: false,
         };
-        if let Some(listed) = generation.stowed.as_deref().filter(|it| it.worth() >= copy.worth()) {
+        if let Some(listed) =
+            generation.rare.stowed.as_deref().filter(|it| it.worth() >= copy.worth())
+        {
             return self.list_stowed(id, *listed, generation.state.sum(), matched).await;
         }
         let mut draft = self.0.store.overflow().draft(id, copy).await.ok()?;

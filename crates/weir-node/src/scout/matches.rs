@@ -273,7 +273,7 @@ impl Scout {
                     return self.end(&path, Condition::Gone);
                 };
                 let is_listed = |rule: &DirRule| rule.is_reader(&self.step);
-                if file.current.is_left_out
+                if file.current.rare.is_left_out
                     && self.node.pipeline().dir_rule(path.split().0).is_some_and(is_listed)
                 {
                     return self.end(&path, Condition::Gone);
@@ -316,7 +316,7 @@ impl Scout {
         let is_writer =
             pipeline.dir_rule(path).is_some_and(|it| it.writer.as_deref() == Some(&self.step));
         let condition = match whole.state {
-            _ if whole.is_left_out && is_listed(path.split().0) => {
+            _ if whole.rare.is_left_out && is_listed(path.split().0) => {
                 return self.end(path, Condition::Gone);
             }
             State::Freed(_) => {

@@ -156,7 +156,7 @@ async fn input_state(
 /// Whether a task of `step` that opened `file` now would not be told that it has failed.
 async fn gives_no_error(node: &Node, step: &str, path: &Name, file: &Generation) -> bool {
     // Its directory has fired without it, so its readers do not see it.
-    if file.is_left_out
+    if file.rare.is_left_out
         && node.pipeline().dir_rule(path.split().0).is_some_and(|it| it.is_reader(step))
     {
         return true;

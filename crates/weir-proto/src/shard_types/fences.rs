@@ -42,7 +42,7 @@ impl Fence {
 
     pub fn covers(&self, file: &Generation) -> bool {
         let author = if let Some(Author::Task(it)) = &file.author { Some(it) } else { None };
-        author.into_iter().chain(&file.joiners).any(|it| it.precedes(self.repeat))
+        author.into_iter().chain(&file.rare.joiners).any(|it| it.precedes(self.repeat))
     }
 }
 

@@ -11,7 +11,7 @@ use std::path::Path;
 impl Entry {
     /// Whether it is a freed file's that was saved to this folder under earlier rules.
     pub fn was_saved_to(&self, save_to: &str) -> bool {
-        self.file().is_some_and(|file| file.current.left_in == folder_key(save_to))
+        self.file().is_some_and(|file| file.current.rare.left_in == folder_key(save_to))
     }
 
     /// The length and checksum of a freed file that is not known to be saved under its name.
@@ -23,7 +23,7 @@ impl Entry {
     }
 }
 
-/// For [`Generation::left_in`]. A slash too many makes no other folder.
+/// For [`SpecialCases::left_in`](crate::SpecialCases::left_in). A slash too many makes no other folder.
 pub fn folder_key(save_to: &str) -> u32 {
     digest(0, Path::new(save_to).iter().map(OsStr::as_encoded_bytes)) as u32
 }

@@ -18,7 +18,7 @@ pub enum LeftoverOp {
     Forget(Attempt),
     /// Removes a symbolic link or a pipe, unless something else has its name by now.
     RemoveLink { dir: DirId, name: Name, inode: u64 },
-    /// As [`ShardOp::Undo`](crate::ShardOp::Undo). What comes back is [marked](crate::Generation::restored_for).
+    /// As [`ShardOp::Undo`](crate::ShardOp::Undo). What comes back is [marked](crate::SpecialCases::restored_for).
     UndoFor { dir: DirId, name: Name, failed: GenId, retry: Attempt },
     /// As [`ShardOp::Unlink`](crate::ShardOp::Unlink), or `Retract` if it `is_by_writer`. What an earlier run of that
     /// task had committed there is kept without a name.

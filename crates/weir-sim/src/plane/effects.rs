@@ -191,7 +191,7 @@ impl World {
 
     fn read_from_overflow(&mut self, pid: Pid, found: &Generation) {
         let (Some(sum), Some(copy), Some(plane)) =
-            (found.state.sum(), &found.stowed, self.plane(pid))
+            (found.state.sum(), &found.rare.stowed, self.plane(pid))
         else {
             return;
         };

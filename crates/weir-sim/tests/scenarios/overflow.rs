@@ -91,7 +91,7 @@ async fn read_one(server: &Server, needed: &Needed) -> Option<()> {
     let is_deleted = || !needed.borrow().contains_key(&id);
     require(
         &server.sim,
-        found.stowed.as_deref().is_none_or(is_there) || is_deleted(),
+        found.rare.stowed.as_deref().is_none_or(is_there) || is_deleted(),
         "synced",
         id,
     );

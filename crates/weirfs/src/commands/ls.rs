@@ -135,9 +135,9 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         cause,
         failed,
         cut_short: generation.is_cut_short(),
-        left_out: generation.is_left_out,
+        left_out: generation.rare.is_left_out,
         overflow: generation.is_in_overflow(),
-        incomplete: generation.incomplete.as_ref().map(ToString::to_string),
+        incomplete: generation.rare.incomplete.as_ref().map(ToString::to_string),
         ..plain(state)
     }
 }

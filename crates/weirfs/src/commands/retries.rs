@@ -169,7 +169,7 @@ async fn judge_outputs(
             launch.setting.shares_output |= has_its_row || !appends && is_newer;
             continue;
         }
-        let has_joiners = file.is_some_and(|file| !file.joiners.is_empty());
+        let has_joiners = file.is_some_and(|file| !file.rare.joiners.is_empty());
         launch.setting.shares_output = match file.map(|file| &file.state) {
             None => false,
             // It may hold the rows of tasks that have succeeded, and will not run again.

@@ -44,7 +44,7 @@ impl Server {
 
     async fn is_in_overflow(&self, path: &Name) -> bool {
         let Ok((_, entry)) = self.node.resolve(path, true).await else { return false };
-        entry.file().is_some_and(|file| file.current.stowed.is_some())
+        entry.file().is_some_and(|file| file.current.rare.stowed.is_some())
     }
 
     async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {

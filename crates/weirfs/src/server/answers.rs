@@ -367,7 +367,7 @@ impl Server {
         reply: &mut Reply,
     ) -> Result<()> {
         let File { current, previous } = self.source(path, version).await?;
-        let renamed = current.brought.first().cloned();
+        let renamed = current.rare.brought.first().cloned();
         let wants_renamed = match (version, renamed.as_ref().and_then(|it| it.state.sum())) {
             (Version::Attempt, Some(sum)) if current.state.sum().is_none() => {
                 self.node.salvage(&current).surviving_bytes().await.unwrap_or(0) < sum.bytes
@@ -390,7 +390,7 @@ impl Server {
         ensure!(generation.has_copy(), "nothing of it survives on a running node");
         let accepted =
             generation.is_cut_short().then(|| "`weir accept` found no more of it".into());
-        let marked = || Some(format!("it lacks inputs ({})", generation.incomplete.as_ref()?));
+        let marked = || Some(format!("it lacks inputs ({})", generation.rare.incomplete.as_ref()?));
         let flaw = accepted.or_else(marked).filter(|_| generation.state.sum().is_some());
         let salvaged = flaw.map_or(salvaged, |cause| Salvaged::Part { cause });
         if let Some((copy, mark)) = copy.zip(generation.mark(path)) {
@@ -418,7 +418,7 @@ impl Server {
             if piece.is_err()
                 && let Ok(File { current: now, .. }) = self.source(path, version).await
                 && now.id == of.id
-                && now.stowed != of.stowed
+                && now.rare.stowed != of.rare.stowed
             {
                 (reading, of) = (self.node.salvage(&now), now);
                 // Two copies of a file that was rewritten in place may differ.

@@ -144,7 +144,8 @@ impl Shard {
             let is_kept = is_shared && whole.state != State::Growing;
             let old = std::mem::replace(&mut whole, new_stand_in(id, None));
             if is_kept {
-                (whole.made_from, whole.incomplete) = (old.made_from, old.incomplete);
+                (whole.made_from, whole.rare.incomplete) =
+                    (old.made_from, old.rare.incomplete.clone());
             }
         }
         whole.author = Some(Author::Task(by));
@@ -201,7 +202,7 @@ impl Shard {
             whole.made_from.extend(made_from);
             whole.made_from.sort_unstable();
             whole.made_from.dedup();
-            mark.inspect(|mark| _ = Mark::add(&mut whole.incomplete, mark));
+            mark.inspect(|mark| _ = Mark::add(&mut whole.rare.incomplete, mark));
             self.set_stand_in(top, whole, output);
         }
     }

@@ -327,7 +327,7 @@ impl Shard {
     fn show_head(&mut self, top: DirId, whole: &Generation) {
         let version = self.stores.records[&top].version;
         let Some(info) = self.dirs.get_mut(&top).map(|dir| &mut dir.info) else { return };
-        let incomplete = whole.incomplete.clone().filter(|_| whole.state.sum().is_some());
+        let incomplete = whole.rare.incomplete.clone().filter(|_| whole.state.sum().is_some());
         let head = Head {
             id: whole.id,
             state: whole.state.clone(),

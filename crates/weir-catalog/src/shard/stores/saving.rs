@@ -106,7 +106,7 @@ impl Shard {
             let whole = record.last.as_ref().map(|it| it.whole.clone()).or(self.stand_in(top))?;
             let is_in_place = self.dirs.get(&top).is_some_and(|it| it.info.path == *path);
             let (version, path) = (record.version, path.clone());
-            Some(OwedStore { top, version, path, is_in_place, mark: whole.incomplete })
+            Some(OwedStore { top, version, path, is_in_place, mark: whole.rare.incomplete.clone() })
         });
         let mut owed = Vec::from_iter(owed);
         // So no store is listed without those that were at its path before it.

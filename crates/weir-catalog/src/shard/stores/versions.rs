@@ -53,7 +53,7 @@ impl Shard {
             _ => {
                 record.version = output.version;
                 whole.signature = whole.task().map(|task| task.signature());
-                survey.mark.inspect(|mark| _ = Mark::add(&mut whole.incomplete, mark));
+                survey.mark.inspect(|mark| _ = Mark::add(&mut whole.rare.incomplete, mark));
             }
         }
         let version = record.version;
@@ -85,7 +85,7 @@ impl Shard {
             return Err(Refusal::Invalid(why.into()));
         } else if !std::mem::take(&mut record.failures).is_empty() && record.has_changed {
             let line = format!("{path:?} is only the part that survived its writer's failure");
-            Mark::add(&mut whole.incomplete, &Mark::of(&line));
+            Mark::add(&mut whole.rare.incomplete, &Mark::of(&line));
         }
         self.commit_store(top, &mut whole, output);
         self.set_stand_in(top, whole, output);

@@ -58,7 +58,7 @@ async fn has_mapped(call: &Call, named: &NamedFile) -> Result<bool> {
 }
 
 async fn may_be_linked(call: &Call, named: &NamedFile) -> Result<bool> {
-    let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.twins.is_empty());
+    let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.rare.twins.is_empty());
     Ok(whereabouts::may_live_on_as_twin(call, named).await?
         || call.entry_of(named).await?.is_none_or(has_twins) && !named.unlinked.load(Relaxed))
 }

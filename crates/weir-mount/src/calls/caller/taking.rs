@@ -36,7 +36,8 @@ pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
         if call.fs.node.pipeline().file_rule(&place.path).is_some_and(|it| it.is_reader(step)) {
             earlier.reads(&place.path);
         }
-        earlier.overwrites(place, entry.file().is_some_and(|file| file.current.start_bytes > 0));
+        earlier
+            .overwrites(place, entry.file().is_some_and(|file| file.current.rare.start_bytes > 0));
     }
 }
 

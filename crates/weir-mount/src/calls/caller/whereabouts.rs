@@ -36,7 +36,7 @@ pub(crate) async fn renamed(call: &Call, named: &NamedFile) -> Result<Option<(Pl
 /// Whether a file has lost its name, and this node does not know that it had no other then.
 pub(crate) async fn may_live_on_as_twin(call: &Call, named: &NamedFile) -> Result<bool> {
     if named.unlinked.load(Relaxed) {
-        return Ok(named.last_entry().file().is_some_and(|it| !it.current.twins.is_empty()));
+        return Ok(named.last_entry().file().is_some_and(|it| !it.current.rare.twins.is_empty()));
     }
     call.sync_now(vec![named.dir()], &named.path()).await?;
     Ok(call.entry_of(named).await?.is_none() && renamed(call, named).await?.is_none())
@@ -54,7 +54,7 @@ pub(crate) async fn was_changed(
 
     let version = named.last_entry().version;
     let is_near = call.look(dir, &path, |view| has_kept_all(view, version)).await?;
-    let twins = named.last_entry().file().map_or(Vec::new(), |it| it.current.twins.clone());
+    let twins = named.last_entry().file().map_or(Vec::new(), |it| it.current.rare.twins.clone());
     let mut queries = Vec::new();
     for shard in node.roster(|roster| roster.shards()) {
         let since = since.filter(|_| shard == dir.shard());

@@ -43,7 +43,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
         _ => return Err(Error::plain(libc::EPERM)),
     };
     Box::pin(restored::refuse(call, &from.path, &entry)).await?;
-    let twins = current_entry::named_twins(call, &from.path, &original.twins).await?;
+    let twins = current_entry::named_twins(call, &from.path, &original.rare.twins).await?;
     if twins.len() >= MAX_TWINS {
         return Err(Error::plain(libc::EMLINK));
     }
@@ -93,8 +93,9 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
         let linked = call.fs.node.call(Request::Shard(original.id.shard(), link));
         try_join(async { Ok(linked.await?) }, set_twin(call, twin.id, original.id)).await?;
         // Of two links that are made at once, the later in the log finds the earlier here.
-        let logged = call.fs.node.locate(original.id).await.map(|found| found.generation.twins);
-        let is_new = |id: &&GenId| **id != twin.id && !original.twins.contains(id);
+        let logged =
+            call.fs.node.locate(original.id).await.map(|found| found.generation.rare.twins.clone());
+        let is_new = |id: &&GenId| **id != twin.id && !original.rare.twins.contains(id);
         twin_with(call, twin.id, twins.iter().chain(logged.iter().flatten().filter(is_new))).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
@@ -127,9 +128,11 @@ pub(crate) fn is_same_file(call: &Call, entry: &Entry, other: &Entry) -> bool {
     other.file().is_some_and(|File { current, .. }| {
         let is_sound = match call.fs.growing_here(other) {
             Some(growing) => growing.failure().is_none() && growing.is_written_by(call.process()),
-            None => matches!(current.state, State::Committed(_)) && current.restored_for.is_none(),
+            None => {
+                matches!(current.state, State::Committed(_)) && current.rare.restored_for.is_none()
+            }
         };
-        let is_twin = |it: &File| current.twins.contains(&it.current.id);
+        let is_twin = |it: &File| current.rare.twins.contains(&it.current.id);
         is_sound && twins(entry).contains(&current.id) && entry.file().is_some_and(is_twin)
     })
 }
@@ -145,7 +148,7 @@ async fn note_copier(call: &Call, original: &Generation, copy: &GrowingFile) {
 pub(crate) async fn keep_twins(call: &Call, of: &Generation, growing: &GrowingFile) -> Result<()> {
     call.logged(&growing.named.path(), note_copier(call, of, growing)).await?;
     let path = growing.named.path();
-    let twins = current_entry::named_twins(call, &path, &of.twins).await?;
+    let twins = current_entry::named_twins(call, &path, &of.rare.twins).await?;
     let linked = call.logged(&path, twin_with(call, growing.id, twins.iter())).await?;
     linked.map_err(|why| growing.refuse(why))
 }

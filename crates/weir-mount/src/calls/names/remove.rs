@@ -103,18 +103,18 @@ pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry, absent: &
 /// Tells the twins of a file that has lost its name.
 async fn untwin(call: &Call, place: &Place, entry: &Entry) {
     let Some(gone) = entry.file().map(|file| &file.current) else { return };
-    call.fs.sharing.note_removed_twin(entry.inode, &gone.twins);
+    call.fs.sharing.note_removed_twin(entry.inode, &gone.rare.twins);
     // The log no longer knows those that have lost their own names, and that the task still has open.
     for handle in call.fs.sharing.handles_of(call.process().task.key) {
         let named = &handle.file.named;
         if named.unlinked.load(Relaxed)
             && let weir_core::Kind::File(file) = &mut named.last_seen.lock().1.kind
         {
-            file.current.twins.retain(|&twin| twin != gone.id);
+            file.current.rare.twins.retain(|&twin| twin != gone.id);
         }
     }
-    if !gone.twins.is_empty() {
-        let each = gone.twins.iter().map(|&generation| {
+    if !gone.rare.twins.is_empty() {
+        let each = gone.rare.twins.iter().map(|&generation| {
             let op = ShardOp::Twin { generation, twin: gone.id, is_linked: false };
             call.fs.node.call(Request::Shard(generation.shard(), op))
         });

@@ -192,7 +192,7 @@ impl Opening<'_> {
             return Ok(Some(reading));
         }
         // No holder keeps a file of the overflow for this handle, and a cache may be dropped.
-        let is_kept = generation.stowed.is_none()
+        let is_kept = generation.rare.stowed.is_none()
             || call
                 .wait(&place.path, Awaited::Cluster, Box::pin(reading.keep_in_overflow(generation)))
                 .await?;

@@ -48,7 +48,7 @@ impl Attributes {
             }
             Kind::File(file) => size_shown(&file.current, 0),
         };
-        let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);
+        let links = 1 + entry.file().map_or(0, |file| file.current.rare.twins.len() as u32);
         let is_restored = entry.file().is_some_and(|file| file.current.is_tentative());
         Self {
             inode: entry.inode,

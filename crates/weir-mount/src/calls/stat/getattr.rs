@@ -215,7 +215,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
     if let Some(current) = entry.file().map(|file| file.current.id).filter(|&current| current != id)
         && (weir_fs::Caller::is_writing(call, &entry)
             || call.process().task.made.wrote_already(current))
-        && !entry.file().is_some_and(|file| file.current.has_moved)
+        && !entry.file().is_some_and(|file| file.current.rare.has_moved)
         && !call.fs.sharing.has_reader(named.inode, id)
     {
         return Err(stale());

@@ -65,5 +65,5 @@ async fn set_twin_meta(
 }
 
 pub(crate) fn twins(entry: &Entry) -> &[GenId] {
-    entry.file().map_or(&[], |file| &file.current.twins)
+    entry.file().map_or(&[], |file| &file.current.rare.twins)
 }

@@ -34,7 +34,9 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
         let current = &entry.file()?.current;
         let growing = match current.state {
             // What is shown of a file that grows here, or has other names, depends on more than the view.
-            _ if fs.growing_files.contains(current.id) || !current.twins.is_empty() => return None,
+            _ if fs.growing_files.contains(current.id) || !current.rare.twins.is_empty() => {
+                return None;
+            }
             State::Growing if current.id.home.node() == fs.node.spec().id => return None,
             State::Growing if !is_named_in_poll(call, rule) || !polls(call, current, rule) => {
                 return None;

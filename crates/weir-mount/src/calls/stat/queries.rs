@@ -60,8 +60,10 @@ pub(crate) async fn getxattr(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<
         Inode::File(node) if name == b"user.weir.incomplete" => return mark(call, node).await,
         Inode::Dir(dir) if name == b"user.weir.incomplete" => {
             let short = call.look(dir.id, &dir.path(), |view| view.info().short.clone()).await?;
-            let mark =
-                store_of(call, dir).await?.and_then(|it| it.incomplete).or(short.map(|it| it.mark));
+            let mark = store_of(call, dir)
+                .await?
+                .and_then(|it| it.rare.incomplete.clone())
+                .or(short.map(|it| it.mark));
             return mark.map(|it| it.to_string().into()).ok_or(Error::plain(libc::ENODATA));
         }
         Inode::Dir(dir) if name == b"user.weir.state" => {

@@ -80,5 +80,5 @@ pub(crate) async fn written_bytes(
         }
     };
     let known = call.wait(&place.path, Awaited::Cluster, known).await?;
-    Ok(known.map(|bytes| bytes.max(growing.start_bytes)))
+    Ok(known.map(|bytes| bytes.max(growing.rare.start_bytes)))
 }

@@ -138,7 +138,7 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
     if handle.write_handle.get().is_none()
         && let Some(entry) = call.entry_of(&handle.file.named).await?
     {
-        for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
+        for &twin in entry.file().iter().flat_map(|file| &file.current.rare.twins) {
             call.wait(&handle.file.named.path(), Awaited::Cluster, sync_twin(call, twin)).await?;
         }
     }

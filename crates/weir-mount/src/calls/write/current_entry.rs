@@ -125,7 +125,7 @@ pub(crate) async fn has_ended_here(call: &Call, place: &Place, id: GenId) -> Res
 
 /// Refuses a change in place of a file that has another name.
 pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    let twins = entry.file().map_or(&[][..], |file| &file.current.twins);
+    let twins = entry.file().map_or(&[][..], |file| &file.current.rare.twins);
     match named_twins(call, &place.path, twins).await?.is_empty() {
         true => Ok(()),
         false => Err(Why::Linked.at(&place.path)),
@@ -136,7 +136,7 @@ pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> R
 pub(crate) async fn former_twins(call: &Call, place: &Place) -> Result<Vec<GenId>> {
     let Some(entry) = call.entry_at(place).await? else { return Ok(Vec::new()) };
     check_single(call, place, &entry).await?;
-    Ok(entry.file().map(|file| file.current.twins.clone()).unwrap_or_default())
+    Ok(entry.file().map(|file| file.current.rare.twins.clone()).unwrap_or_default())
 }
 
 /// Those of a file's twins that may still have a name. It also lists what a moved one was before it grew again, since a

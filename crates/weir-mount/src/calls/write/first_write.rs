@@ -102,7 +102,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     }
     // Its other name has a copy, which would not show the write. A copy that has since been rewritten cannot
     // be told from one that has been removed.
-    let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.twins.is_empty());
+    let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.rare.twins.is_empty());
     if file.named.unlinked.load(Relaxed) && has_twins(file.named.last_entry()) {
         return Err(fail_writer(call, handle, Why::Linked.at(&path)));
     }

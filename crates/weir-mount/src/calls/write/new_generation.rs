@@ -87,7 +87,7 @@ pub(crate) async fn start(
     };
     // It may be about to move with its directory, and have been told what is too old there.
     let inherited = match origin {
-        Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
+        Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.rare.outdated[..],
         _ => &[],
     };
     let original = match origin {
@@ -103,7 +103,7 @@ pub(crate) async fn start(
     let mark = match origin {
         Origin::Copy { of, .. } => of.mark(path),
         Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => {
-            of.incomplete.clone()
+            of.rare.incomplete.clone()
         }
         Origin::New { .. } | Origin::Emptied { .. } => None,
     };
@@ -115,7 +115,7 @@ pub(crate) async fn start(
     };
     let twins = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } | Origin::Moved { of, .. } => {
-            Some(of.twins.clone())
+            Some(of.rare.twins.clone())
         }
         Origin::Emptied { .. } => Some(Box::pin(current_entry::former_twins(call, place)).await?),
         Origin::New { .. } | Origin::Linked { .. } => None,

@@ -72,7 +72,7 @@ fn plain_version(entry: &Entry, path: &Name) -> Option<GenId> {
     let (current, attributes) = (&entry.file()?.current, Attributes::of(entry));
     let is_plain = matches!(current.state, State::Committed(sum) if sum.bytes <= SMALL_BYTES)
         && !current.is_lost()
-        && !current.is_left_out
+        && !current.rare.is_left_out
         && !current.is_tentative()
         && current.mark(path).is_none()
         && attributes.links == 1

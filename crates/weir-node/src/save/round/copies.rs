@@ -192,7 +192,7 @@ fn install(
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
     let flaws = Flaws {
         is_cut_short: file.generation.is_cut_short(),
-        incomplete: file.generation.incomplete.clone(),
+        incomplete: file.generation.rare.incomplete.clone(),
     };
     let sum = file.generation.state.sum().unwrap_or(Sum { bytes: 0, crc: 0 });
     let copy = (version, Fingerprint { digest, mtime_ns: file.meta.mtime_ns });

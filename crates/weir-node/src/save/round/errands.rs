@@ -192,7 +192,7 @@ impl Round<'_> {
         };
         let (file, is_saved_there) = (located.generation, node.save_to(&located.path).is_some());
         let is_owed_elsewhere =
-            file.owed_at.as_ref().is_some_and(|it| node.save_to(&it.path).is_some());
+            file.rare.owed_at.as_ref().is_some_and(|it| node.save_to(&it.path).is_some());
         match file.state {
             State::Committed(_) if is_owed_elsewhere && !file.is_lost() => Step::Wait,
             _ if is_owed_elsewhere => Step::Drop,

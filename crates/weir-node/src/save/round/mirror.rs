@@ -77,7 +77,7 @@ impl Mirror {
     fn add_file(&mut self, path: &Name, entry: &Entry, file: &Generation, is_resent: bool) {
         match file.state {
             State::Committed(sum) if is_resent => {
-                let meta = file.former.as_ref().map_or(entry.meta, |former| former.meta);
+                let meta = file.rare.former.as_ref().map_or(entry.meta, |former| former.meta);
                 let keys = as_stored(meta.mtime_ns).map(|at_ns| file_key(path, sum.bytes, at_ns));
                 self.copies.extend(keys);
             }

@@ -89,7 +89,7 @@ impl Scan {
             format!("{bytes} bytes passed for all of {generation:?}")
         });
         // Every retry writes its file again.
-        let is_restored = generation.restored_for.is_some();
+        let is_restored = generation.rare.restored_for.is_some();
         self.demand(!is_restored, || {
             format!("a reader did not wait for the retry of {generation:?}")
         });

@@ -149,7 +149,8 @@ async fn refuse_growing(client: &Client, node: NodeId, survey: &Survey) -> Resul
                 Some(Author::Task(attempt)) => Some(attempt.number),
                 _ => None,
             };
-            let writers = current.joiners.iter().map(|joiner| Some(joiner.number)).chain([author]);
+            let writers =
+                current.rare.joiners.iter().map(|joiner| Some(joiner.number)).chain([author]);
             by_writer.extend(writers.map(|writer| (writer, path.clone())));
         }
     };

@@ -31,10 +31,10 @@ impl Case<'_> {
                 ));
             }
         }
-        if file.current.is_left_out {
+        if file.current.rare.is_left_out {
             self.say("it is left out: its directory has fired short without it");
         }
-        self.lack(file.current.incomplete.as_ref());
+        self.lack(file.current.rare.incomplete.as_ref());
         let rule = rule
             .map_or("no rule matches it: it commits on close and is not streamed".into(), |rule| {
                 format!("rule {rule}")
@@ -113,7 +113,7 @@ impl Case<'_> {
         if generation.is_cut_short() {
             self.say("it is cut short: its writer failed, and `weir accept` kept what survived");
         }
-        if generation.stowed.is_none() && generation.lacks_holders() {
+        if generation.rare.stowed.is_none() && generation.lacks_holders() {
             self.say("another copy has yet to be made");
         }
         if let Some(folder) = self.overview.rules.pipeline.save_to(&self.path).map(text::safe) {

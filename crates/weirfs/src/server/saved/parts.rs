@@ -21,7 +21,9 @@ impl Server {
         let mut visit = |Walked { path, entry, .. }| {
             let is_saved = pipeline.save_to(&path).or(pipeline.store_saved_to(&path)).is_some();
             let part = entry.member().filter(|_| is_saved);
-            let Some(part) = part.filter(|part| !part.is_left_out || path == *top) else { return };
+            let Some(part) = part.filter(|part| !part.rare.is_left_out || path == *top) else {
+                return;
+            };
             match &part.state {
                 State::Growing => {
                     let is_callers = caller.is_some_and(|it| part.author == Some(Author::Task(it)));
