@@ -63,9 +63,7 @@ mod tests {
         for last_writer in 0..4 {
             let ranks = Ranks { last_writer, has_later: true };
             let (memory_bytes, spill_bytes) = (64 << 20, 192 << 20);
-            let (kept_bytes, repair_bytes, reserve) = Default::default();
-            let empty =
-                Room { memory_bytes, spill_bytes, kept_bytes, repair_bytes, ranks, reserve };
+            let empty = Room { memory_bytes, spill_bytes, ranks, ..Room::default() };
             for kept_bytes in (0..256).map(|mib| mib << 20) {
                 let room = Room { kept_bytes, ..empty };
                 match excess_bytes(&room) {

@@ -66,14 +66,16 @@ pub struct Reserve {
 }
 
 /// A node's memory and spill at one moment.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
     /// Less what is set aside for reads.
     pub memory_bytes: u64,
     pub spill_bytes: u64,
     /// What cannot be dropped, in the two together.
     pub kept_bytes: u64,
-    /// The part of that which [was borrowed](Self::borrowed_by) when it came.
+    /// The part of that which is in the spill.
+    pub spilled_bytes: u64,
+    /// The part of it which [was borrowed](Self::borrowed_by) when it came.
     pub repair_bytes: u64,
     pub ranks: Ranks,
     pub reserve: Option<Reserve>,
@@ -180,6 +182,11 @@ impl Room {
         self.capacity().saturating_sub(self.kept_bytes).min(self.memory_bytes)
     }
 
+    /// How much of memory caches can have now, however slow the disk turns out to be.
+    pub fn ready_cache_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_add(self.spilled_bytes).saturating_sub(self.kept_bytes)
+    }
+
     pub fn used(&self) -> Used {
         self.fraction(self.kept_bytes)
     }
@@ -191,5 +198,17 @@ impl Room {
 
     fn fraction(&self, bytes: u64) -> Used {
         Used((bytes / (self.capacity() / 255).max(1)).min(255) as u8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_is_ready_for_caches_only_once_it_has_been_spilled() {
+        let full = Room { memory_bytes: 28, spill_bytes: 1000, kept_bytes: 28, ..Room::default() };
+        assert_eq!((full.cache_bytes(), full.ready_cache_bytes()), (28, 0));
+        assert_eq!(Room { spilled_bytes: 10, ..full }.ready_cache_bytes(), 10);
     }
 }

@@ -20,7 +20,7 @@ use crate::message::MAX_FILE_BYTES;
 use crate::sources::Sources;
 use crate::turns::Turn;
 
-/// Reads in their turns may take this fraction of what caches can have, and early ones as much again.
+/// Reads in their turns may take this fraction of what caches can have now, and early ones as much again.
 const TURNS_SHARE: u64 = 6;
 
 #[derive(Clone, Copy)]
@@ -138,7 +138,8 @@ impl Parked {
         if std::mem::take(&mut self.has_asked) {
             self.turn = None;
         }
-        let (weight, limit) = (range.end - range.start, cx.host.room().cache_bytes() / TURNS_SHARE);
+        let (weight, limit) =
+            (range.end - range.start, cx.host.room().ready_cache_bytes() / TURNS_SHARE);
         if is_final {
             self.turn.get_or_insert_with(|| cx.node.reads.queue(cx.id, weight, limit));
         } else if std::mem::take(&mut self.may_ask_early) {

@@ -95,9 +95,7 @@ impl Night {
             }
         }
         let ranks = Ranks { last_writer: LAST, has_later: false };
-        let (spill_bytes, kept_bytes, repair_bytes, reserve) = Default::default();
-        let room =
-            Room { memory_bytes: CAPACITY, spill_bytes, kept_bytes, repair_bytes, ranks, reserve };
+        let room = Room { memory_bytes: CAPACITY, ranks, ..Room::default() };
         let (rooms, unjudged_bytes) = (vec![room; nodes], vec![0; nodes]);
         Self {
             rng,

@@ -88,12 +88,15 @@ impl Store {
     pub fn room(&self) -> Room {
         let Hardware { memory_bytes, spill_bytes, .. } = self.hardware.get();
         let memory_bytes = memory_bytes - RESERVED_BYTES;
-        let kept_bytes =
-            if self.is_full.get() { memory_bytes + spill_bytes } else { self.kept_bytes.get() };
+        let (kept_bytes, spilled_bytes) = match self.is_full.get() {
+            true => (memory_bytes + spill_bytes, spill_bytes),
+            false => (self.kept_bytes.get(), self.spilled_bytes.get()),
+        };
         Room {
             memory_bytes,
             spill_bytes,
             kept_bytes,
+            spilled_bytes,
             repair_bytes: 0,
             ranks: Ranks::default(),
             reserve: None,

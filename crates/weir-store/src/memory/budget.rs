@@ -143,10 +143,12 @@ impl Budget {
     pub fn room(&self) -> Room {
         let spill_bytes = self.spill_limit_bytes.load(Relaxed);
         let padded_bytes = self.spilled_bytes.load(Relaxed) + self.padding_bytes.load(Relaxed);
+        let spilled_bytes = padded_bytes.min(spill_bytes);
         Room {
             memory_bytes: (self.memory_bytes - RESERVED_PIECES * PIECE_BYTES) as u64,
             spill_bytes,
-            kept_bytes: self.kept_memory_bytes.load(Relaxed) + padded_bytes.min(spill_bytes),
+            kept_bytes: self.kept_memory_bytes.load(Relaxed) + spilled_bytes,
+            spilled_bytes,
             repair_bytes: self.repair_bytes.load(Relaxed),
             ranks: Ranks {
                 last_writer: self.last_writer.load(Relaxed),
