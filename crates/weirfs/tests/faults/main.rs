@@ -1,4 +1,4 @@
-//! Real servers, mounts and sockets, broken under load. `docs/testing.md` maps tests to promises.
+//! Real servers, mounts and sockets, broken under load. `promises/PROMISES.md` maps promises to tests.
 
 mod changes;
 mod contract;
