@@ -48,6 +48,7 @@ pub(crate) struct Fs {
     pub settle_elsewhere: OnceLock<Box<SettleElsewhere>>,
     pub waiters: Arc<Waiters>,
     pub resumed: Resumed,
+    pub turns: crate::tasks::turns::Turns,
     pub errors: ErrorLog,
     pub lost_holders: LostHolders,
     pub locked_files: LockedFiles,
@@ -101,6 +102,7 @@ impl Fs {
 
             waiters: Arc::default(),
             resumed: Default::default(),
+            turns: Default::default(),
             errors: ErrorLog::default(),
             locked_files: Default::default(),
             dir_makers: Default::default(),

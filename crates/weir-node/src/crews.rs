@@ -74,6 +74,9 @@ impl Node {
 
 impl Known {
     fn spread(&self) {
-        self.nodes.set(self.crew.iter().flat_map(|crew| crew.spread(&self.dir)));
+        let nodes = self.crew.iter().flat_map(|crew| {
+            crew.spread(&self.dir).into_iter().filter(|node| !crew.laggards.contains(node))
+        });
+        self.nodes.set(nodes);
     }
 }

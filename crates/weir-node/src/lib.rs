@@ -42,6 +42,7 @@ pub use linger::Linger;
 pub use log::discard_bookmarks;
 pub use node::{Node, Parts};
 pub use overflow::claim::{CLAIM_NAME, check_claim, note_mount_point};
+pub use pace::changed_pace;
 pub use rank::{may_feed, rank, ranking};
 pub use save::{Doubt, check_is_mounted, check_is_not_bare};
 pub use views::{Changes, Observer};

@@ -1,4 +1,4 @@
-//! How much of its processors' time a machine gets. A virtual one's host may take over half of it.
+//! How much of the processor time that it wants a machine gets. A virtual one's host may take over half of it.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,11 @@ use weir_core::Seat;
 const LEAST_SPAN: Duration = Duration::from_secs(1);
 /// Each span's share of the estimate, so that one bad second does not decide.
 const NEW_WEIGHT: f64 = 0.25;
+/// One idle tick in so many counts as wanted and given. With that, a part's speed at full size followed its pace.
+const IDLE_TICKS_PER_WANTED: u64 = 5;
+/// It is looked at this often, and a change of so many points is told.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const LEAST_CHANGE: u8 = 10;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -21,6 +26,17 @@ struct Reading {
 
 static LAST: Mutex<Option<Reading>> = Mutex::new(None);
 
+/// Returns this machine's pace once that is no longer what was last `told`.
+pub async fn changed_pace(told: u8) -> u8 {
+    loop {
+        let pace = of_this_machine();
+        if pace.abs_diff(told) >= LEAST_CHANGE {
+            return pace;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
 /// See [`Seat::pace`]. It goes by the spans between the latest calls.
 pub(crate) fn of_this_machine() -> u8 {
     let mut last = LAST.lock();
@@ -28,8 +44,9 @@ pub(crate) fn of_this_machine() -> u8 {
         && let Ok(KernelStats { total: time, .. }) = KernelStats::current()
     {
         let stolen_ticks = time.steal.unwrap_or(0);
-        let others: u64 = [time.iowait, time.irq, time.softirq].into_iter().flatten().sum();
-        let ticks = time.user + time.nice + time.system + time.idle + others + stolen_ticks;
+        let interrupts = time.irq.unwrap_or(0) + time.softirq.unwrap_or(0);
+        let idle = (time.idle + time.iowait.unwrap_or(0)) / IDLE_TICKS_PER_WANTED;
+        let ticks = time.user + time.nice + time.system + interrupts + idle + stolen_ticks;
         *last = Some(Reading::after(*last, ticks, stolen_ticks));
     }
     ((1.0 - last.map_or(0.0, |it| it.stolen_share)) * f64::from(Seat::FULL_PACE)).round() as u8

@@ -81,6 +81,13 @@ pub struct Sighting {
     pub condition: Condition,
     /// The nodes that have its bytes.
     pub near: Vec<NodeId>,
+    /// A growing file that is expected to be far larger than most counts as so many more of those.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub heft: u8,
+}
+
+fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +141,8 @@ pub enum QueueOp {
     /// As `Committed` with this cause, where another output has committed. A retry would build on that, so the
     /// match is given up.
     CommittedInPart(TaskId, String),
+    /// This worker's machine now has this [`Seat::pace`](crate::Seat::pace). It joins at the full pace.
+    Pace(WorkerId, u8),
 }
 
 impl QueueOp {

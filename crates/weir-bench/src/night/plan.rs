@@ -72,6 +72,9 @@ pub struct Args {
     /// Calibrate under `weir work`, and not in tasks that run all night
     #[arg(long)]
     workers: bool,
+    /// Each of those workers' slots. A scan's chunks come while the last one's hold theirs [default: twice --tasks]
+    #[arg(long, requires = "workers", value_parser = value_parser!(u32).range(1..=2000))]
+    slots: Option<u32>,
     /// Image under `weir work --parts`, with a part for each rank, and add the planes
     #[arg(long, conflicts_with_all = ["unnamed", "steady"])]
     parts: bool,
@@ -119,6 +122,8 @@ pub struct Plan {
     pub names: Option<String>,
     pub tasks: u32,
     pub workers: bool,
+    #[serde(default)]
+    pub slots: u32,
     pub parts: bool,
     pub unnamed: bool,
     pub silent_in: Option<u32>,
@@ -166,6 +171,7 @@ impl Plan {
             names,
             tasks,
             workers,
+            slots: args.slots.unwrap_or(2 * tasks),
             parts: args.parts,
             unnamed,
             silent_in,
@@ -234,12 +240,14 @@ impl Plan {
         self.ingesters() + task / self.tasks
     }
 
-    /// Ranks are spread evenly over the hosts that calibrate, but for one that will fall silent.
+    /// Ranks are spread evenly over the hosts that calibrate, but for one that will fall silent, unless they
+    /// are parts, which can move.
     pub fn host_of_rank(&self, rank: u32) -> u32 {
-        let hosts = self.hosts - self.ingesters() - u32::from(self.silent_in.is_some());
+        let silent = self.silent_host().filter(|_| !self.parts);
+        let hosts = self.hosts - self.ingesters() - u32::from(silent.is_some());
         let place = u64::from(rank) * u64::from(hosts) / u64::from(self.sky.ranks);
         let host = self.ingesters() + place as u32;
-        host + u32::from(self.silent_host().is_some_and(|silent| host >= silent))
+        host + u32::from(silent.is_some_and(|silent| host >= silent))
     }
 
     pub fn ranks_on(&self, host: u32) -> Vec<u32> {

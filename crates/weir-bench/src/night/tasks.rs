@@ -82,7 +82,7 @@ impl<'a> Tasks<'a> {
         let step = if self.plan.ingests(self.host) { "ingest" } else { "calibrate" };
         if self.plan.workers && step == "calibrate" {
             let mut work = server.task("work", step);
-            work.args(["--each", "raw/*/*.vis", "--slots", &self.plan.tasks.to_string()]);
+            work.args(["--each", "raw/*/*.vis", "--slots", &self.plan.slots.to_string()]);
             let worker = self.start(server, work, "the worker", ["chunk", "{1}", "{2}"])?;
             self.all_night.push(worker);
             return Ok(());

@@ -1,7 +1,7 @@
 //! A `weir run`, from its logged start until its command has ended. [`Life`] says what comes next.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{Launch, Name, Refusal, Started};
@@ -17,12 +17,14 @@ use crate::commands::{comeback, fence, retry, share};
 use crate::fs::Fs;
 use crate::tasks::run::Run;
 use crate::tasks::task::{TaskReport, TaskState};
+use crate::tasks::turns::Turn;
 
 /// A running `weir run`.
 pub struct Task {
     parts: Arc<Parts>,
     life: Life,
     _fence: AbortOnDropHandle<()>,
+    turn: OnceLock<Turn>,
     pub started: Started,
 }
 
@@ -58,7 +60,7 @@ impl Task {
         });
         let parts = Arc::new(Parts { fs, pid, tag, state, run, is_logged, printed, feeding });
         let _fence = AbortOnDropHandle::new(parts.fs.runtime.spawn(fence::obey(parts.clone())));
-        let mut task = Self { parts, life, _fence, started };
+        let mut task = Self { parts, life, _fence, turn: OnceLock::new(), started };
         while let Some(duty) = task.life.duty().filter(|&it| it != Duty::Run) {
             let prepared = task.parts.while_member(Box::pin(task.prepare(duty, &launch))).await;
             let Some((upshot, refusal)) = prepared? else {
@@ -88,7 +90,7 @@ impl Task {
             _ if launch.resumes.is_some() => {
                 fs.node.await_earlier(&self.started).await.map(|()| None)
             }
-            Duty::KeepInputs if let Err(refusal) = share::obtain(&self.parts).await => {
+            Duty::KeepInputs if let Err(refusal) = share::obtain(&self.parts, &self.turn).await => {
                 Ok(Some((Upshot::Failed, refusal)))
             }
             Duty::KeepInputs => Ok(self.keep_inputs().await?.map(|freed| {

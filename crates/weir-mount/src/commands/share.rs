@@ -1,20 +1,30 @@
 //! A part's wait for its members, which comes before its command, and what its success may free.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::OnceLock;
+use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::OptionFuture;
+use futures_util::{FutureExt, StreamExt, stream};
 use weir_core::{DirView, GenId, Name, Refusal};
 use weir_fs::Host as _;
 use weir_node::scout::{Fresh, NoShare, await_share};
 
 use crate::commands::parts::{LOCATED_AT_ONCE, Parts};
+use crate::tasks::turns::Turn;
+use crate::tasks::work::Work;
+
+/// A part gives its slot up to one that has begun in advance. The queue may refuse that, and the two may wait for
+/// each other, so it does not go on for ever.
+const MOST_YIELDS: usize = 30;
+const YIELD_FOR: Duration = Duration::from_secs(1);
 
 /// Does nothing for a task that is no part. After an error, the task has failed.
-pub(super) async fn obtain(task: &Parts) -> Result<(), Refusal> {
+pub(super) async fn obtain(task: &Parts, turn: &OnceLock<Turn>) -> Result<(), Refusal> {
     let Parts { fs, state, run, pid, .. } = task;
     let Some(part) = run.part() else { return Ok(()) };
     let (fresh, round) = (Fresh::new(&fs.node, false), state.views.round());
-    let slot = state.work().filter(|it| !it.is_by_hand).map(|work| work.resume(&fs.node));
+    let slot = state.work().filter(|it| !it.is_by_hand).map(|work| await_slot(task, work, turn));
     let (launcher, ended) = (weir_process::life::Life::of(*pid), |cause: &str| {
         Err(NoShare { cause: format!("it {cause}"), failed_input: None })
     });
@@ -40,6 +50,28 @@ pub(super) async fn obtain(task: &Parts) -> Result<(), Refusal> {
     run.gatherer.is_given(share.dir, &share.names);
     run.share.get_or_init(|| share);
     Ok(())
+}
+
+async fn await_slot(task: &Parts, work: &Work, kept: &OnceLock<Turn>) {
+    let (node, (turn, advance)) = (&task.fs.node, task.fs.turns.take(&work.step));
+    let turn = kept.get_or_init(|| turn);
+    if let Some(advance) = advance {
+        let (node, state) = (node.clone(), task.state.clone());
+        task.fs.runtime.spawn(async move {
+            OptionFuture::from(state.work().map(|work| work.resume(&node))).await;
+            drop(advance);
+        });
+        return;
+    }
+    work.resume(node).await;
+    for _ in 0..MOST_YIELDS {
+        if turn.come().now_or_never().is_some() {
+            return;
+        }
+        work.give_slot_up(node).await;
+        _ = tokio::time::timeout(YIELD_FOR, turn.come()).await;
+        work.resume(node).await;
+    }
 }
 
 /// Leaves out of what a part has `read` all that other parts may still need: whatever lies in a directory that is

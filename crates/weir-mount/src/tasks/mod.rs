@@ -20,6 +20,7 @@ pub mod stale;
 pub mod task;
 pub(crate) mod timing;
 pub(crate) mod totals;
+pub(crate) mod turns;
 pub mod views;
 pub(crate) mod withheld;
 pub(crate) mod work;

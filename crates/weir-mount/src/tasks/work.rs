@@ -28,6 +28,7 @@ pub(crate) struct Work {
     pub step: Arc<str>,
     /// Its match, or the directory of which that is a part.
     pub path: Name,
+    pub is_of_part: bool,
     /// Whether somebody has started it with `weir run --task`.
     pub is_by_hand: bool,
     pub each: Arc<str>,
@@ -52,12 +53,14 @@ impl Work {
     pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
         let (look, opened_below, other_matches) = Default::default();
-        let path = weir_core::Part::parse(&path).map_or(path, |part| part.dir);
+        let part = weir_core::Part::parse(&path);
+        let (is_of_part, path) = (part.is_some(), part.map_or(path, |part| part.dir));
         Self {
             task,
             claimant: task,
             step,
             path,
+            is_of_part,
             is_by_hand,
             each,
             pattern,
@@ -132,10 +135,14 @@ impl Work {
     /// Gives up its slot if it is polled for long. It never returns.
     pub async fn park<T>(&self, node: &Node) -> T {
         tokio::time::sleep(PARK_AFTER).await;
+        self.give_slot_up(node).await;
+        std::future::pending().await
+    }
+
+    pub async fn give_slot_up(&self, node: &Node) {
         self.has_slot.store(false, Relaxed);
         // The change runs to its end, and comes before a later `Resume` or is undone by its repeat.
         drop(node.tell_queue(&self.step, QueueOp::Park(self.claimant)).await);
-        std::future::pending().await
     }
 
     /// Returns once it holds a slot, or has been lost.

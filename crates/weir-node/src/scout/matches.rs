@@ -16,6 +16,7 @@ use weir_core::{
 use weir_rules::{DirRule, Pattern};
 
 use super::parts::{Sighted, Splitter};
+use super::sizes::Sizes;
 use crate::Node;
 
 const SIGHTINGS_PER_ENTRY: usize = 512;
@@ -46,6 +47,7 @@ struct Scout {
     makers: BTreeMap<u64, bool>,
     /// What is yet to be reported, with when it was made.
     news: BTreeMap<Name, (i64, Sighting)>,
+    sizes: Sizes,
 }
 
 struct Folder {
@@ -92,6 +94,7 @@ impl Scout {
             unvisited,
             makers,
             news,
+            sizes: Sizes::default(),
         };
         scout.follow(Name::default(), DirId::ROOT, None);
         scout
@@ -303,6 +306,11 @@ impl Scout {
                 let home = (generation.state == State::Growing).then_some(&generation.id.home);
                 let near = generation.holders.iter().chain(home).map(|it| it.node()).collect();
                 self.sight(&path, Version::of_file(generation.id), condition, near, made_ns);
+                if let Some(sum) = generation.state.sum() {
+                    self.sizes.learn(path.split().1, sum.bytes);
+                } else if let Some((_, news)) = self.news.get_mut(&path) {
+                    news.heft = self.sizes.heft(path.split().1);
+                }
             }
             _ => self.end(&path, Condition::Gone),
         }
@@ -367,14 +375,15 @@ impl Scout {
         made_ns: i64,
     ) {
         if self.seen.insert(path.clone(), (version, condition)) != Some((version, condition)) {
-            let sighting = Sighting { path: path.clone(), version, condition, near };
+            let sighting = Sighting { path: path.clone(), version, condition, near, heft: 0 };
             self.news.insert(path.clone(), (made_ns, sighting));
         }
     }
 
     fn end(&mut self, path: &Name, condition: Condition) {
         if let Some((version, _)) = self.seen.remove(path) {
-            let sighting = Sighting { path: path.clone(), version, condition, near: Vec::new() };
+            let sighting =
+                Sighting { path: path.clone(), version, condition, near: Vec::new(), heft: 0 };
             self.news.insert(path.clone(), (0, sighting));
         }
     }

@@ -5,6 +5,7 @@ mod fresh;
 mod matches;
 mod parts;
 mod share;
+mod sizes;
 mod successors;
 
 use std::collections::BTreeMap;

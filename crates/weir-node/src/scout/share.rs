@@ -13,9 +13,7 @@ use super::fresh::Fresh;
 use crate::Node;
 use crate::awaiting::{Unmet, Why, await_fired, within};
 
-/// A waiting attempt looks at its machine's pace this often, and tells a change of so many points.
-const PACE_EVERY: Duration = Duration::from_secs(2);
-const LEAST_CHANGE: u8 = 10;
+const SIT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// What one part has of its directory.
 pub struct Share {
@@ -163,16 +161,16 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name) -> Unmet {
 
 /// Keeps the shard told of where this part waits, and of how fast this machine is.
 async fn sit(node: &Node, id: &SplitId, number: u16) -> Infallible {
-    let mut told = None::<u8>;
+    let mut pace = crate::pace::of_this_machine();
     loop {
-        let pace = crate::pace::of_this_machine();
-        if let Some(me) = node.incarnation()
-            && told.is_none_or(|told| told.abs_diff(pace) >= LEAST_CHANGE)
-        {
-            let sit =
-                ShardOp::Split(id.clone(), SplitOp::Sit(number, Seat { node: me.node(), pace }));
-            told = node.call(Request::Shard(id.dir.shard(), sit)).await.ok().map(|_| pace);
+        let told = async {
+            let seat = Seat { node: node.incarnation()?.node(), pace };
+            let sit = ShardOp::Split(id.clone(), SplitOp::Sit(number, seat));
+            node.call(Request::Shard(id.dir.shard(), sit)).await.ok()
+        };
+        match told.await {
+            Some(_) => pace = crate::changed_pace(pace).await,
+            None => tokio::time::sleep(SIT_AGAIN_AFTER).await,
         }
-        tokio::time::sleep(PACE_EVERY).await;
     }
 }

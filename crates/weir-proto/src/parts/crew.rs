@@ -1,12 +1,15 @@
 //! On which workers a directory's parts should run.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use serde::{Deserialize, Serialize};
 
 use super::Weight;
 use crate::{Name, NodeId, Roster, digest};
+
+/// A laggard has under this share of the middle worker's pace.
+const LAGGARD_PERCENT: u32 = 75;
 
 /// The workers of a step that has parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,18 +17,26 @@ pub struct Crew {
     parts: u16,
     /// Of each node that is not slow, unless all are.
     pub slots: BTreeMap<NodeId, u64>,
+    /// Those of them whose pace is far below most. Their parts should have little, so no copy is brought to them.
+    #[serde(default)]
+    pub laggards: BTreeSet<NodeId>,
 }
 
 impl Crew {
-    /// Each worker has its node and its slots.
-    pub fn new(parts: u16, mut workers: Vec<(NodeId, u32)>, roster: &Roster) -> Self {
-        let is_fit = |(node, _): &(NodeId, u32)| !roster.slow.contains_key(node);
+    /// Each worker has its node, its slots and its pace.
+    pub fn new(parts: u16, mut workers: Vec<(NodeId, u32, u8)>, roster: &Roster) -> Self {
+        let is_fit = |(node, ..): &(NodeId, u32, u8)| !roster.slow.contains_key(node);
         if workers.iter().any(is_fit) {
             workers.retain(is_fit);
         }
         let mut slots = BTreeMap::<NodeId, u64>::new();
-        workers.iter().for_each(|&(node, more)| *slots.entry(node).or_default() += u64::from(more));
-        Self { parts, slots }
+        workers
+            .iter()
+            .for_each(|&(node, more, _)| *slots.entry(node).or_default() += u64::from(more));
+        workers.sort_unstable_by_key(|&(.., pace)| pace);
+        let usual = workers.get(workers.len() / 2).map_or(0, |&(.., pace)| u32::from(pace));
+        workers.retain(|&(.., pace)| u32::from(pace) * 100 < usual * LAGGARD_PERCENT);
+        Self { parts, slots, laggards: workers.iter().map(|&(node, ..)| node).collect() }
     }
 
     /// Each part's node, while nothing is known of the members of `dir`. The scout and the members' writers all
@@ -67,7 +78,18 @@ mod tests {
     use super::*;
 
     fn crew(parts: u16, slots: u64) -> Crew {
-        Crew { parts, slots: (0..4).map(|node| (NodeId(node), slots)).collect() }
+        Crew { parts, slots: (0..4).map(|node| (NodeId(node), slots)).collect(), ..Crew::default() }
+    }
+
+    #[test]
+    fn a_machine_is_a_laggard_only_beside_quicker_ones() {
+        let laggards = |paces: [u8; 4]| {
+            let workers = (0..).zip(paces).map(|(node, pace)| (NodeId(node), 1, pace));
+            let crew = Crew::new(4, workers.collect(), &Roster::default());
+            Vec::from_iter(crew.laggards.iter().map(|node| node.0))
+        };
+        assert_eq!(laggards([90, 40, 100, 80]), [1]);
+        assert!(laggards([45, 40, 50, 40]).is_empty());
     }
 
     #[test]

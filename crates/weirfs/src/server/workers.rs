@@ -11,7 +11,8 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
-    Each, Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Scouting, Topic, Verdict, WorkerId,
+    Each, Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Scouting, Seat, Topic, Verdict,
+    WorkerId,
 };
 use weir_node::scout::{report_inputs, report_matches, report_mended};
 
@@ -38,6 +39,7 @@ struct Session<'s> {
     slots: u32,
     to_worker: &'s mpsc::UnboundedSender<ToWorker>,
     pong: Notify,
+    joined: Notify,
 }
 
 /// The scout's two jobs, each with the orders that it was started for.
@@ -77,6 +79,7 @@ pub(super) async fn attend(
                     slots,
                     to_worker: &to_worker,
                     pong: Notify::new(),
+                    joined: Notify::new(),
                 };
                 let hear = async {
                     while let Ok(Some(line)) = heard.next_line().await {
@@ -98,6 +101,7 @@ pub(super) async fn attend(
                     () = server.sends_worker_away(&session.step) => Err(RESTARTING.into()),
                     ended = session.work() => ended,
                     never = session.report_stalls() => match never {},
+                    never = session.report_pace() => match never {},
                     never = super::efforts::report(server, &session.step) => match never {},
                 };
                 session.tell(QueueOp::Leave(id)).await;
@@ -194,7 +198,10 @@ impl Session<'_> {
         }
         let join = QueueOp::Join { worker, each, slots, sources: sources.clone() };
         match self.server.node.tell_queue(&self.step, join).await {
-            Ok(_) | Err(Refusal::Retired) => Ok(sources),
+            Ok(_) | Err(Refusal::Retired) => {
+                self.joined.notify_one();
+                Ok(sources)
+            }
             Err(refusal) => Err(refusal.to_string()),
         }
     }
@@ -211,11 +218,29 @@ impl Session<'_> {
         scout
     }
 
+    async fn report_pace(&self) -> Infallible {
+        self.joined.notified().await;
+        let mut told = Seat::FULL_PACE;
+        loop {
+            told = tokio::select! {
+                () = self.joined.notified() => Seat::FULL_PACE,
+                pace = weir_node::changed_pace(told) => {
+                    self.tell(QueueOp::Pace(self.id, pace)).await;
+                    pace
+                }
+            };
+        }
+    }
+
     async fn report_stalls(&self) -> Infallible {
         let mut told = Vec::new();
         loop {
             sleep(STALLED_AFTER / 2).await;
-            let stalled = self.server.mount.stalled_attempts(&self.step, STALLED_AFTER);
+            let mut stalled = self.server.mount.stalled_attempts(&self.step, STALLED_AFTER);
+            // It matters only once every slot is stalled. Followers of a slow stream stall at each piece.
+            if stalled.len() < self.slots as usize {
+                stalled.clear();
+            }
             if stalled != told {
                 self.tell(QueueOp::Stalled(self.id, stalled.clone())).await;
                 told = stalled;

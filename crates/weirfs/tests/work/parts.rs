@@ -100,6 +100,22 @@ fn parts_wait_on_their_workers_and_share_the_members_by_size() {
     wait_until("the members to be freed", || is_freed(&cluster, "cal/1/f.vis"));
 }
 
+/// A part that is alone on its node begins before the queue has said that it may.
+#[test]
+fn parts_that_fire_together_keep_within_their_workers_slots() {
+    let cluster = Cluster::start(WEIR, &rules(SIX));
+    let alone =
+        r#"mkdir "$NOTES/slot" || echo $part >> "$NOTES/crowded"; sleep 0.2; rm -rf "$NOTES/slot""#;
+    let worker = imager(&cluster, 1, 6, alone);
+    await_count(&cluster, "workers", 1);
+    write(&cluster, 0, "a b c d e");
+    await_count(&cluster, "running", 6);
+    write(&cluster, 0, "f");
+    end(&cluster, [worker], 0);
+    assert!(!cluster.scratch().join("crowded").exists(), "{:?}", notes(&cluster, "crowded"));
+    assert_imaged(&cluster, 6, "a b c d e f");
+}
+
 #[test]
 fn each_part_runs_on_a_holder_of_its_bytes_whether_it_has_waited_or_not() {
     for folder in ["cal/1", "early"] {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::claims::{Key, Slot};
-use super::load::{Load, Loads, Slow};
+use super::load::{Load, Loads, Share, Slow};
 use super::queue::{Match, Queue};
 use crate::{Condition, Slowness, TaskId, WorkerId};
 
@@ -12,16 +12,22 @@ impl Queue {
     pub fn recount(&mut self, id: WorkerId) {
         self.loads.remove(&id);
         if let Some(worker) = self.workers.get(&id) {
-            self.loads.entry(id).or_default().slots = worker.slots;
+            let load = self.loads.entry(id).or_default();
+            (load.slots, load.pace) = (worker.slots, worker.pace());
             let keys = Vec::from_iter(self.claims.of_worker(id).map(|(key, _)| (id, key)));
             self.claims.changed.extend(keys);
         }
     }
 
+    pub fn set_pace(&mut self, id: WorkerId, pace: u8) {
+        self.workers.entry(id).and_modify(|worker| worker.pace = Some(pace));
+        self.loads.entry(id).and_modify(|load| load.pace = pace);
+    }
+
     fn count_loads(&mut self) {
         for (id, key) in std::mem::take(&mut self.claims.changed) {
             let claim = self.claims.get(&key).filter(|it| it.worker == Some(id));
-            let share = claim.map(|it| (it.slot, self.open[&key].age, it.is_stalled));
+            let share = claim.map(|it| self.open[&key].share(it.slot, it.is_stalled));
             self.loads.entry(id).and_modify(|load| load.count(key, share));
         }
     }
@@ -62,10 +68,10 @@ impl Queue {
                 }
             };
             let load = worker.and_then(|worker| loads.get_mut(&worker));
-            load.into_iter().for_each(|load| load.add((Slot::Held, age, false)));
+            load.into_iter().for_each(|load| load.add(self.open[&key].share(Slot::Held, false)));
             given.push((key, worker, Slot::Held));
         }
-        for (age, key) in unfired {
+        for (_, key) in unfired {
             if !answering(loads, slow).any(|(_, load)| load.can_park()) {
                 break;
             }
@@ -73,19 +79,25 @@ impl Queue {
             let is_well = |worker: &WorkerId| !slow.contains_key(&worker.0.node.node());
             let chosen = choose(loads, slow, &self.open[&key], Load::can_park);
             if let Some(worker) = chosen.filter(|it| is_well(it) || !loads.keys().any(is_well)) {
-                loads.entry(worker).or_default().add((Slot::Parked, age, false));
+                loads.entry(worker).or_default().add(self.open[&key].share(Slot::Parked, false));
                 given.push((key, Some(worker), Slot::Parked));
             }
         }
         for (key, worker, slot) in given {
             // It is counted for good once its claim has changed.
             let load = worker.and_then(|worker| self.loads.get_mut(&worker));
-            load.into_iter().for_each(|load| load.subtract((slot, self.open[&key].age, false)));
+            load.into_iter().for_each(|load| load.subtract(self.open[&key].share(slot, false)));
             match self.claims.get_mut(&key) {
                 Some(claim) => (claim.slot, claim.is_stalled) = (slot, false),
                 None => self.claim(key, worker, slot),
             }
         }
+    }
+}
+
+impl Match {
+    fn share(&self, slot: Slot, is_stalled: bool) -> Share {
+        (slot, self.age, is_stalled, self.seen.heft)
     }
 }
 
@@ -95,7 +107,8 @@ fn answering<'l>(loads: &'l Loads, slow: &Slow) -> impl Iterator<Item = (&'l Wor
 }
 
 /// A retry waits for a node where its match has failed the least, unless all of those are stalled.
-/// Then comes a node that is not slow, one that has the bytes, and then the least busy worker.
+/// Then comes a node that is not slow, one that has the bytes, and then the least busy worker. Before that, a heavy
+/// match goes where it would end soonest beside the other heavy ones. journal/dealing-by-size-and-pace.md has the reasons.
 fn choose(
     loads: &Loads,
     slow: &Slow,
@@ -112,10 +125,14 @@ fn choose(
         .filter(|(worker, load)| has_room(load) && failures(worker) == fewest);
     let rank = |(worker, load): &(&WorkerId, &Load)| {
         let is_far = !found.seen.near.contains(&node(worker));
-        let busy = (u64::from(load.held + load.parked) << 16) / u64::from(load.slots.max(1));
+        let (heft, beside) = (u64::from(found.seen.heft), load.heft_beside(found.age));
+        let time =
+            if heft == 0 { 0 } else { ((heft + beside) << 16) / u64::from(load.pace.max(1)) };
+        let busy =
+            ((u64::from(load.held + load.parked) + beside) << 16) / u64::from(load.slots.max(1));
         // It will be free again by the time that a directory fires, so a part goes where it is meant to.
         let is_meant = !is_far && found.seen.condition == Condition::Unfired;
-        (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, busy)
+        (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, time, busy)
     };
     fit.min_by_key(rank).map(|(&worker, _)| worker)
 }

@@ -14,17 +14,20 @@ const PARKED_PER_SLOT: u32 = 16;
 #[derive(Default)]
 pub(super) struct Load {
     pub slots: u32,
+    pub pace: u8,
     pub held: u32,
     stalled: u32,
     pub parked: u32,
     /// Of those that hold slots.
     ages: BTreeSet<Age>,
+    /// Of those of them that are [heavy](crate::Sighting::heft).
+    hefts: BTreeMap<Age, u8>,
     /// What each of its claims has added.
     counted: BTreeMap<Key, Share>,
 }
 
-/// A claim's slot, its age, and whether it is stalled.
-pub(super) type Share = (Slot, Age, bool);
+/// A claim's slot, its age, whether it is stalled, and its heft.
+pub(super) type Share = (Slot, Age, bool, u8);
 
 impl Load {
     pub fn is_stalled(&self) -> bool {
@@ -35,6 +38,11 @@ impl Load {
     /// worker's are waiting, an older one runs beside them.
     pub fn has_slot_for(&self, age: Age) -> bool {
         self.held < self.slots || self.is_stalled() && Some(&age) < self.ages.first()
+    }
+
+    /// The hefts that it holds of the directory of `age`. An earlier one's are about to end.
+    pub fn heft_beside(&self, (scan, _): Age) -> u64 {
+        self.hefts.range((scan, 0)..=(scan, u64::MAX)).map(|(_, &heft)| u64::from(heft)).sum()
     }
 
     pub fn can_park(&self) -> bool {
@@ -50,21 +58,23 @@ impl Load {
         }
     }
 
-    pub fn add(&mut self, (slot, age, is_stalled): Share) {
+    pub fn add(&mut self, (slot, age, is_stalled, heft): Share) {
         if slot == Slot::Held {
             self.held += 1;
             self.stalled += u32::from(is_stalled);
             self.ages.insert(age);
+            self.hefts.extend((heft > 0).then_some((age, heft)));
         } else {
             self.parked += 1;
         }
     }
 
-    pub fn subtract(&mut self, (slot, age, is_stalled): Share) {
+    pub fn subtract(&mut self, (slot, age, is_stalled, _): Share) {
         if slot == Slot::Held {
             self.held -= 1;
             self.stalled -= u32::from(is_stalled);
             self.ages.remove(&age);
+            self.hefts.remove(&age);
         } else {
             self.parked -= 1;
         }

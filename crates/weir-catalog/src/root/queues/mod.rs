@@ -474,6 +474,7 @@ impl Root {
             QueueOp::Report(_, Report::Surveyed) => queue.surveyed(),
             QueueOp::Report(_, Report::Input(path, state)) => queue.judge_input(&path, state),
             QueueOp::Park(task) => queue.park(task),
+            QueueOp::Pace(worker, pace) => queue.set_pace(worker, pace),
             QueueOp::Resume(task) => {
                 let claim = queue.claim_of(task).filter(|claim| claim.slot == Slot::Parked);
                 claim.into_iter().for_each(|claim| claim.slot = Slot::Wanted);
@@ -561,7 +562,7 @@ impl Root {
             queue.is_closed = false;
         }
         let news = queue.tick();
-        queue.workers.insert(worker, Worker { slots, news });
+        queue.workers.insert(worker, Worker { slots, news, pace: None });
         queue.recount(worker);
         Ok(())
     }
@@ -618,7 +619,8 @@ impl Root {
             QueueQuery::Crew(step) => {
                 let queue = self.queues.0.get(step).ok_or(Refusal::NotFound)?;
                 let parts = crate::Each::parts_of(&queue.each).ok_or(Refusal::NotFound)?.1;
-                let workers = queue.workers.iter().map(|(id, it)| (id.0.node.node(), it.slots));
+                let workers =
+                    queue.workers.iter().map(|(id, it)| (id.0.node.node(), it.slots, it.pace()));
                 Ok(Outcome::Crew(crate::Crew::new(parts, workers.collect(), &self.roster)))
             }
             QueueQuery::WasAttempt(step, task) => {

@@ -119,6 +119,15 @@ impl Remembered {
 pub(super) struct Worker {
     pub slots: u32,
     pub news: u64,
+    /// See [`QueueOp::Pace`](crate::QueueOp::Pace).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pace: Option<u8>,
+}
+
+impl Worker {
+    pub fn pace(&self) -> u8 {
+        self.pace.unwrap_or(crate::Seat::FULL_PACE)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -384,7 +393,7 @@ impl Queue {
             let (condition, near) = (Condition::Failed, Vec::new());
             self.is_closed &= self.workers.is_empty();
             self.begin_round();
-            self.add(key, Sighting { path, version, condition, near });
+            self.add(key, Sighting { path, version, condition, near, heft: 0 });
         }
         self.claim(key, None, Slot::Held);
     }

@@ -24,6 +24,7 @@ pub(super) fn sighting(path: &str, version: u64, condition: Condition) -> Sighti
         version: version_of(path.as_bytes(), version),
         condition,
         near: Vec::new(),
+        heft: 0,
     }
 }
 
@@ -180,6 +181,35 @@ fn a_match_goes_to_its_bytes_and_its_retry_waits_for_another_node() {
     bench.run_to_end(near, "1/a", false);
     assert_eq!(bench.root.roster.step("s"), StepState::Troubled);
     assert!(bench.offered(near).is_empty() && bench.offered(far).is_empty());
+}
+
+fn heavy(path: &str) -> Sighting {
+    Sighting { heft: 6, ..sighting(path, 1, Condition::Ready) }
+}
+
+#[test]
+fn heavy_matches_go_to_the_quickest_machines_one_each_and_the_others_elsewhere() {
+    let mut bench = Bench::new();
+    let workers = [0, 1, 2, 3].map(|node| bench.worker(node, 8));
+    for (worker, pace) in workers.into_iter().zip([35, 90, 60, 100]) {
+        bench.tell(QueueOp::Pace(worker, pace)).unwrap();
+    }
+    bench.report(Report::Seen(vec![heavy("1/x"), heavy("1/y")]));
+    bench.see(Condition::Ready, &["1/a", "1/b", "1/c", "1/d"]);
+    let offers = workers.map(|worker| bench.offered(worker).join(" "));
+    assert_eq!(offers, ["1/a 1/c", "1/y", "1/b 1/d", "1/x"]);
+    // The last scan is about to end, and its heavy matches are no reason to pass a quick machine over.
+    bench.report(Report::Seen(vec![heavy("2/x")]));
+    assert_eq!(bench.offered(workers[3]), ["1/x", "2/x"]);
+}
+
+#[test]
+fn a_heavy_match_takes_a_slow_machines_slot_rather_than_wait() {
+    let mut bench = Bench::new();
+    let [quick, slow] = [0, 1].map(|node| bench.worker(node, 1));
+    bench.tell(QueueOp::Pace(slow, 0)).unwrap();
+    bench.report(Report::Seen(vec![heavy("1/x"), heavy("1/y")]));
+    assert_eq!([quick, slow].map(|worker| bench.offered(worker)), [["1/x"], ["1/y"]]);
 }
 
 #[test]

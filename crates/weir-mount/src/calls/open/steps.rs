@@ -194,8 +194,9 @@ impl Opening<'_> {
                 place = Some(found);
                 continue;
             }
-            // An attempt that began before its directory fired has no slot, and may never list it.
+            // An attempt that began before its directory fired has no slot, and may never list it. A part has asked for one.
             if let Some(work) = call.process().task.work().filter(|it| *it.path == *path.split().0)
+                && !work.is_of_part
                 && call.fs.node.try_look(found.dir, |view| view.info().fired) == Some(true)
             {
                 call.wait(&path, Awaited::Cluster, Box::pin(work.resume(&call.fs.node))).await?;

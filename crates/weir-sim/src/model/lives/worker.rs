@@ -52,7 +52,7 @@ async fn scout(fs: &Fs, job: &Job, Scouting { round, orphans, .. }: Scouting, is
     if is_new {
         let seen = job.inputs.iter().map(|(path, id)| {
             let (version, condition) = (Version::of_file(*id), Condition::Ready);
-            Sighting { path: path.clone(), version, condition, near: Vec::new() }
+            Sighting { path: path.clone(), version, condition, near: Vec::new(), heft: 0 }
         });
         drop(tell(fs, job, QueueOp::Report(round, Report::Seen(seen.collect()))).await);
     }
