@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardId, ShardOp};
 
 use crate::fences::sender;
@@ -72,14 +72,34 @@ impl ToShard {
 pub struct NodeLock<H: Host> {
     node: Fs<H>,
     span: LockSpan,
-    id: u64,
+    record: Record<H>,
     holder: Option<Incarnation>,
     grant: Grant,
     was_held: bool,
     _counted: Arc<()>,
 }
 
+enum Record<H: Host> {
+    /// With its id.
+    Logged(u64),
+    /// With the lock that [`NodeLock::log`] has taken for it.
+    Unlogged(OnceCell<Box<NodeLock<H>>>),
+}
+
 impl<H: Host> Fs<H> {
+    /// For a range that no other node has to be kept out of, until [`NodeLock::log`] has returned.
+    pub fn lock_unlogged(&self, span: LockSpan) -> NodeLock<H> {
+        NodeLock {
+            node: self.clone(),
+            span,
+            record: Record::Unlogged(OnceCell::new()),
+            holder: self.incarnation(),
+            grant: Grant { at: 0, last_rival_at: 0, is_contended: false },
+            was_held: false,
+            _counted: self.0.lock_requests.held.clone(),
+        }
+    }
+
     /// None if another node still has it after `patience`. It is cancel-safe.
     pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock<H>> {
         let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
@@ -111,7 +131,8 @@ impl<H: Host> Fs<H> {
             return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));
         };
         let _counted = self.0.lock_requests.held.clone();
-        let lock = NodeLock { node: self, span, id, holder, grant, was_held: false, _counted };
+        let record = Record::Logged(id);
+        let lock = NodeLock { node: self, span, record, holder, grant, was_held: false, _counted };
         Box::pin(lock.node.outlast_retired()).await;
         if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
     }
@@ -124,6 +145,14 @@ impl<H: Host> NodeLock<H> {
 
     pub fn grant(&self) -> Grant {
         self.grant
+    }
+
+    /// Returns once it keeps other nodes out.
+    pub async fn log(&self) {
+        let Record::Unlogged(logged) = &self.record else { return };
+        let take = async || self.node.lock(self.span, Duration::MAX).await.map(Box::new).ok_or(());
+        // Such patience never ends.
+        _ = logged.get_or_try_init(take).await;
     }
 
     /// Whether it had to be asked for more than once.
@@ -148,9 +177,10 @@ impl<H: Host> NodeLock<H> {
 
 impl<H: Host> Drop for NodeLock<H> {
     fn drop(&mut self) {
+        let Record::Logged(id) = self.record else { return };
         let (node, shard) = (self.node.clone(), self.span.shard());
         let to_shard = node.0.lock_requests.to(shard);
-        if to_shard.queue_unlock(self.span.inode, self.id) {
+        if to_shard.queue_unlock(self.span.inode, id) {
             self.node.spawn(async move {
                 while let Some(unlock) = to_shard.next_unlock() {
                     // Only a retired node is refused, and its locks go with it.

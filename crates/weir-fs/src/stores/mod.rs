@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use weir_core::{DirId, DirView, GenId, InStore, Name, Topic};
+use weir_rules::DirCommit;
 
 pub use self::writing::Sealing;
 use crate::error::Why;
@@ -126,6 +127,18 @@ impl Stores {
     pub fn is_writing(&self, top: DirId) -> bool {
         let known = self.known.lock();
         !known.is_over && known.own.get(&top).is_some_and(|own| own.id.is_some())
+    }
+
+    /// Whether `dir` is in a store whose growing version is this task's, and can be no other's as well.
+    pub fn writes_alone(&self, node: &Fs<impl Host>, step: Option<&str>, dir: DirId) -> bool {
+        let top = node.try_look(dir, |view| Some(view.info().store()?.top)).flatten();
+        let top = top.filter(|&top| self.is_writing(top));
+        let path = top.and_then(|top| node.try_look(top, |view| view.info().path.clone()));
+        path.is_some_and(|path| {
+            let pipeline = node.pipeline();
+            let rule = pipeline.rule_of_store(&path);
+            rule.is_some_and(|it| it.commit == DirCommit::Maker || it.writer.as_deref() != step)
+        })
     }
 
     /// The stores of which it has opened a file for reading, with their stand-ins' ids.

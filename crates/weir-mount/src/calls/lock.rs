@@ -14,10 +14,10 @@ use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
-use crate::calls::caller::whereabouts;
+use crate::calls::caller::{stores, whereabouts};
 use crate::calls::killed::LateUnlock;
 use crate::calls::lock_files::keep_in_place;
-use crate::calls::renewal::{Renewal, renew_all};
+use crate::calls::renewal::{News, Renewal, renew_all};
 use crate::calls::stat::other_names::twins;
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::calls::write::first_write::await_input;
@@ -73,7 +73,12 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     let taker = (task.key, call.process().pid);
     loop {
         await_free(call, &path, &named.locks, (&lock, named.inode), sleep).await?;
-        let kept = named.locks.kept.find(taker, span);
+        let is_local = stores::needs_no_claim(call, &handle, &lock);
+        let kept = match is_local {
+            true => check_room(&call.fs).map(|()| Some(call.fs.node.lock_unlogged(span).into())),
+            false => Ok(named.locks.kept.find(taker, span)),
+        };
+        let kept = kept.map_err(|why| why.at(&path))?;
         let is_kept = kept.is_some();
         let taken = match kept {
             Some(kept) => kept,
@@ -91,9 +96,17 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         handle.opener.task.locks.took(&claim);
         drop(claim);
         let is_same_taker = named.locks.kept.note_taker(taker);
-        let renewal = renew_all(call, &handle, is_exclusive, !(is_kept && is_same_taker)).await;
+        let news = match is_kept && is_same_taker {
+            true => News::None,
+            false if is_local => News::OfOwnTask,
+            false => News::OfAnybody,
+        };
         let renewal = async {
-            let renewal = renewal?;
+            // A rank has joined meanwhile.
+            if is_local && task.has_kin() {
+                call.wait(&path, Awaited::Cluster, task.signed(Box::pin(taken.log()))).await?;
+            }
+            let renewal = renew_all(call, &handle, is_exclusive, news).await?;
             Box::pin(check_named(call, named)).await?;
             // The node may have lost its membership meanwhile, and the lock with it.
             call.admit(&path).await.map(|()| renewal)

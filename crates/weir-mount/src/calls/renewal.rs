@@ -30,6 +30,16 @@ pub(crate) enum Renewal {
     Behind(Place, GenId),
 }
 
+/// Whose changes a lock's new holder may have missed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum News {
+    /// This node has kept the lock since the same process had it.
+    None,
+    /// This node's views have those already.
+    OfOwnTask,
+    OfAnybody,
+}
+
 /// Has a lock's new holder see all that the last holder did, even if that one was killed in a change.
 pub(crate) async fn renew_views(
     call: &Call,
@@ -67,21 +77,24 @@ pub(crate) fn forget_views(call: &Call, opener: &Process) {
 
 /// Brings up to date the locked file, and the others that the lock may guard.
 ///
-/// The kernel does not say which those are. So it is all of the task's if it `is_news`. It is not for a
-/// lock that this node has kept since the same process had it, and then the views will do as they are.
+/// The kernel does not say which those are. So it is all of the task's, if there is any `news`.
 pub(crate) async fn renew_all(
     call: &Call,
     locked: &Arc<Handle>,
     is_exclusive: bool,
-    is_news: bool,
+    news: News,
 ) -> Result<Renewal> {
-    let mut others = if is_news {
-        with_callers_handles(call, locked.task_handles())
-    } else {
-        locked.neighbours()
+    let mut others = match news {
+        News::None => locked.neighbours(),
+        News::OfOwnTask | News::OfAnybody => with_callers_handles(call, locked.task_handles()),
     };
-    if is_news {
-        renew_views(call, &locked.opener, &others, &locked.file.named.path()).await?;
+    let path = locked.file.named.path();
+    match news {
+        News::None => {}
+        News::OfOwnTask => {
+            call.wait(&path, Awaited::Cluster, killed::outlast_changes(&call.fs)).await?
+        }
+        News::OfAnybody => renew_views(call, &locked.opener, &others, &path).await?,
     }
     others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
     let own = renew(call, locked, true, is_exclusive).await?;

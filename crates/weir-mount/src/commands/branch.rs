@@ -47,11 +47,12 @@ impl Mount {
     }
 
     /// Lets the task with this [`weir_core::Attempt::number`] have a branch, unless its command has ended.
-    pub fn admit_branch(&self, number: u64) -> Option<Kinship> {
+    pub async fn admit_branch(&self, number: u64) -> Option<Kinship> {
         let head = self.head(number)?;
         let (run, work) = (head.run.as_ref().filter(|it| it.kin.let_in())?, head.work());
         // Its ranks would be lost unseen.
         head.ticket().inspect(|ticket| ticket.void());
+        head.signed(head.locks.log_all()).await;
         let launch = Launch {
             id: run.id.clone(),
             command: run.command.clone(),

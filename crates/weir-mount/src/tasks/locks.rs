@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use weir_core::{DirId, Name};
 
@@ -43,6 +44,13 @@ impl TaskLocks {
     pub fn spans(&self, most: usize) -> Vec<weir_core::LockSpan> {
         let claims = self.claims.lock();
         claims.iter().rev().filter_map(Weak::upgrade).take(most).map(|it| it.taken.span()).collect()
+    }
+
+    /// Has those that only this node knows of keep other nodes out.
+    pub async fn log_all(&self) {
+        let held = |claim: &Weak<Claim>| Some(claim.upgrade()?.taken.clone());
+        let held = Vec::from_iter(self.claims.lock().iter().filter_map(held));
+        join_all(held.iter().map(|lock| lock.log())).await;
     }
 
     pub fn holds(&self, suits: impl Fn(&Claim) -> bool) -> bool {

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | Said what it will read | That, and nothing else |
 //! | Opened a file in a store | Its small files |
+//! | Opened a store's numbered chunks in their order | The next ones, which `chunks` finds |
 //! | Lists or reads a ruled directory, of whose kind its step opened only some files here lately | Their namesakes |
 //! | Waits to list one with no such history, on the first node of its step to do so | All its files, while they grow |
 //! | Listed one and opened more files than was expected, on the first node to do so | More, the more it has opened |
@@ -13,6 +14,7 @@
 //! views, `plan` says which is next, and `asking` asks for it within the `room` that all tasks share.
 
 mod asking;
+mod chunks;
 mod guessing;
 mod habits;
 mod matches;
@@ -76,6 +78,7 @@ struct State {
     is_asking: bool,
     has_declared: bool,
     guesses: Guesses,
+    runs: chunks::Runs,
 }
 
 impl Gathering {
@@ -172,6 +175,7 @@ impl Gatherer {
     pub fn opened(&self, (dir, path): (DirId, &Name), id: GenId) {
         self.learn(dir, path, id);
         let hold = self.0.state.lock().plan.opened(id);
+        self.read_on(dir, path);
         let spare_bytes = self.0.node.0.gathering.room.spare_bytes();
         let hold = hold.and_then(|hold| {
             let reader = Some(hold.reader).filter(|reader| reader.safe_bytes() < SMALL_BYTES);

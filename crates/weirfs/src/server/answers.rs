@@ -136,7 +136,7 @@ impl Server {
             Ask::EndListings(listings, cause) => self.end_listings(&listings, &cause),
             Ask::Tasks => return reply.send(&self.live_tasks()).await,
             Ask::Cancel(numbers) => return reply.send(&self.cancel(numbers).await).await,
-            Ask::Join(number) => return reply.send(&self.mount.admit_branch(number)).await,
+            Ask::Join(number) => return reply.send(&self.mount.admit_branch(number).await).await,
             Ask::Excuse(number, span) => self.mount.excuse(number, span),
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::FollowsRules(version) => self.mount.await_rules(version).await,

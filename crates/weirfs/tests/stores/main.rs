@@ -2,6 +2,7 @@
 
 mod committing;
 mod faults;
+mod locks;
 mod members;
 mod reading;
 mod saving;

@@ -1,11 +1,13 @@
 //! Where each kind of call meets a store. [`weir_fs::stores`] decides.
 
-use weir_core::{DirId, Entry, Kind, Name, Refusal};
+use weir_core::{DirId, Entry, File, Kind, Name, Refusal, State};
 use weir_fs::inputs::store::{Door, Need, await_open, knock};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
+use crate::files::locks::Lock;
+use crate::handles::handle::Handle;
 use crate::waits::waiters::Awaited;
 
 /// For a call that holds no lock of the kernel's, and so can wait. False if `dir` is in no store.
@@ -48,6 +50,24 @@ pub(crate) async fn will_change(call: &Call, place: &Place, removes: bool) -> Re
         }
         _ => Ok(()),
     }
+}
+
+/// Whether a lock can be granted by this node alone, in a store that only the caller's task can change.
+///
+/// A read lock there has no other writer to keep out, and no other task can open a file that this version has added.
+/// Scripts use `flock` to guard other things as well, so that goes to the log.
+pub(crate) fn needs_no_claim(call: &Call, handle: &Handle, lock: &Lock) -> bool {
+    let (task, named) = (&call.process().task, &handle.file.named);
+    let is_added = |file: &File| {
+        file.previous.is_none()
+            && file.current.state == State::Growing
+            && file.current.task() == task.identity.attempt
+    };
+    !lock.is_flock
+        && !task.has_kin()
+        && handle.opener.task.key == task.key
+        && task.stores.writes_alone(&call.fs.node, task.step.as_deref(), named.dir())
+        && (lock.exclusive == Some(false) || named.last_entry().file().is_some_and(is_added))
 }
 
 /// Only a folder can be a store, and a file with its name would not be saved.
