@@ -38,7 +38,8 @@ struct Chunk {
 /// The names that may follow `name`: its last number is raised, or else an earlier one, and those after it are 0.
 fn successors(name: &[u8]) -> Vec<Name> {
     let numbers = str::from_utf8(name).ok().map(|it| it.split('.').map(str::parse::<u32>));
-    let numbers: Vec<u32> = numbers.and_then(|it| it.collect::<Result<_, _>>().ok()).unwrap_or_default();
+    let numbers: Vec<u32> =
+        numbers.and_then(|it| it.collect::<Result<_, _>>().ok()).unwrap_or_default();
     let raise = |raised: usize| {
         let next = numbers.iter().enumerate().map(|(at, &number)| match at.cmp(&raised) {
             std::cmp::Ordering::Less => number.to_string(),
@@ -78,7 +79,8 @@ impl Gatherer {
             && let Some((name, file, bytes)) =
                 node.try_look(dir, |view| next_chunk(view, &last)).flatten()
         {
-            let planned = (run.hits > 0).then(|| self.plan_chunk(dir, &name, file, bytes)).flatten();
+            let planned =
+                (run.hits > 0).then(|| self.plan_chunk(dir, &name, file, bytes)).flatten();
             run.expected.push_back(Chunk { name: name.clone(), bytes, planned });
             (last, ahead, bytes_ahead) = (name, ahead + 1, bytes_ahead + bytes);
         }

@@ -21,7 +21,9 @@ fn start_with_raw(more: &str) -> Cluster {
 
 /// How many locks the log has granted, once so many tasks have ended.
 fn logged_locks(cluster: &Cluster, tasks: usize) -> usize {
-    wait_until("the task's end", || cluster.logs().matches("request=Root(EndTask").count() >= tasks);
+    wait_until("the task's end", || {
+        cluster.logs().matches("request=Root(EndTask").count() >= tasks
+    });
     cluster.logs().matches(", Lock {").count()
 }
 
