@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DirInfo, Entries, Entry, GenId, GroupId, Incarnation, Member, Name, NodeId, Progress, Rules,
-    StepState,
+    Shared, StepState,
 };
 
 /// A new value for one key of a directory or of the roster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    Entry(Name, Option<Arc<Entry>>),
-    Info(DirInfo),
+    Entry(Name, Option<Shared<Entry>>),
+    Info(Shared<DirInfo>),
     Progress(GenId, Progress),
     Member(Member),
     #[serde(rename = "Seats")]

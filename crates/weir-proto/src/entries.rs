@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::packed::{Pack, Packed};
 use crate::{
     DirId, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Mark, Meta, Name,
-    OwedAt, SpecialCases, State, Sum,
+    OwedAt, Shared, SpecialCases, State, Sum,
 };
 
 /// The bits of a condensed entry's inode that are a hash. Those below are its shard, and the one
@@ -243,8 +243,13 @@ impl Entries {
 
     /// Inserts or, with `None`, removes. Returns what was there.
     pub fn set(&mut self, name: &[u8], entry: Option<&Entry>) -> Option<Entry> {
+        self.set_shared(name, entry.cloned().map(Shared::from).as_ref())
+    }
+
+    /// The same, with no need to encode it again.
+    pub fn set_shared(&mut self, name: &[u8], entry: Option<&Shared<Entry>>) -> Option<Entry> {
         let trace = entry.and_then(|entry| Trace::of(entry, name));
-        let old = self.whole.set(name, entry.filter(|_| trace.is_none()));
+        let old = self.whole.set_bytes(name, entry.filter(|_| trace.is_none()).map(Shared::bytes));
         let old = old.or_else(|| self.get_condensed(name));
         if trace.is_some() || old.as_ref().is_some_and(Entry::is_condensed) {
             self.split_at(name);

@@ -561,6 +561,18 @@ impl Pack for Entry {
     }
 }
 
+impl Pack for DirInfo {
+    type Form = Self;
+
+    fn pack(&self) -> impl Serialize {
+        self
+    }
+
+    fn from_form(form: Self) -> Self {
+        form
+    }
+}
+
 impl Generation {
     pub fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
         let (holders, signature, dates, made_from, number, saved, read_by, fingerprint, rare) =

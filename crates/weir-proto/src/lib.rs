@@ -5,6 +5,7 @@
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
 //! | `level` | Which version of all that a cluster speaks, while its nodes run two releases |
 //! | `entries`, `packed` | How shards and views keep a directory's entries small |
+//! | `shared` | How an entry is encoded once, for its block and for all who are sent it |
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `bookmark` | How far each group had come, kept apart from the disk that may be old |
 //! | `message` | What cores say to each other |
@@ -34,6 +35,7 @@ pub mod request;
 pub mod roster;
 pub mod scan;
 pub mod shard_types;
+pub mod shared;
 pub mod short;
 pub mod slow;
 pub mod standing;
@@ -65,6 +67,7 @@ pub use shard_types::{
     LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery, OwedFile,
     Rank, Replacement, SavingOp, SavingQuery, Site, Taken, TrailOp, Transfer, Unsaved,
 };
+pub use shared::Shared;
 pub use short::{Mark, Quorum, Shortfall};
 pub use slow::{Effort, Slowness};
 pub use standing::{Commit, GenStanding};

@@ -129,9 +129,13 @@ impl<V: Pack> Packed<V> {
 
     /// Inserts or, with `None`, removes. Returns what was there.
     pub fn set(&mut self, key: &[u8], value: Option<&V>) -> Option<V> {
+        self.set_bytes(key, value.map(padded).as_deref())
+    }
+
+    /// The same, for a value that is [`padded`] already.
+    pub(crate) fn set_bytes(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<V> {
         let spot = self.find(key);
         let (old, had, index) = (spot.value(), spot.found.is_some(), spot.block);
-        let value = value.map(padded);
         let block = self.blocks.get(index).map_or(&[][..], |block| block);
         let count = || records(block).count();
         let fits = match (had, &value) {
@@ -154,7 +158,7 @@ impl<V: Pack> Packed<V> {
             let mut all: Vec<Pair> =
                 self.blocks[index..end].iter().flat_map(|block| pairs(block)).collect();
             let at = all.partition_point(|(other, _)| **other < *key);
-            all.splice(at..at + usize::from(had), value.clone().map(|value| (key.to_vec(), value)));
+            all.splice(at..at + usize::from(had), value.map(|value| (key.to_vec(), value.to_vec())));
             let each = all.len().div_ceil(all.len().div_ceil(MAX_RECORDS).max(1)).max(1);
             self.splice(index..end, all.chunks(each).map(pack).collect());
         }
@@ -286,7 +290,7 @@ fn shared_bytes(first: &[u8], key: &[u8]) -> usize {
     first.iter().zip(key).take(u8::MAX.into()).take_while(|(a, b)| a == b).count()
 }
 
-fn padded(value: &impl Pack) -> Vec<u8> {
+pub(crate) fn padded(value: &impl Pack) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(VALUE_BYTES);
     encode(&value.pack(), &mut bytes).expect("stored types always serialise");
     bytes.resize(bytes.len().next_multiple_of(8), 0);

@@ -43,7 +43,6 @@ mod trips;
 mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
@@ -530,7 +529,7 @@ impl Shard {
             self.index.uncopied.insert(id);
         }
         let entry = entry.map(|entry| {
-            Arc::new(Entry {
+            weir_proto::Shared::from(Entry {
                 version: if entry.is_condensed() { 0 } else { output.version },
                 ..entry
             })
@@ -539,7 +538,7 @@ impl Shard {
             dir.info.removed_at = output.version;
         }
         self.content_bytes -= dir.content_bytes();
-        let old = dir.entries.set(name, entry.as_deref());
+        let old = dir.entries.set_shared(name, entry.as_ref());
         self.content_bytes += dir.content_bytes();
         if let Some(entry) = entry.as_ref().filter(|_| output.checks_invariants) {
             invariants::check_change(old.as_ref(), entry);
@@ -673,7 +672,7 @@ impl Shard {
         self.scans.follow((id, info), rule, had_fired, output.at_ns);
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;
-        output.changes.push((Topic::Dir(id), Change::Info(info.clone())));
+        output.changes.push((Topic::Dir(id), Change::Info(info.clone().into())));
     }
 
     fn fire(&mut self, id: DirId, path: Option<Name>) {

@@ -45,7 +45,7 @@ impl Shard {
             self.index.uncopied.remove(&dir);
             self.moves.placed_at.remove(&dir);
             self.dropped_at = output.version;
-            output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default())));
+            output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default().into())));
         }
         Ok(())
     }

@@ -1,13 +1,13 @@
 //! A node's copy of one directory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::{DirInfo, Entries, Entry, GenId, Kind, Name, Progress, State};
+use weir_proto::Shared;
 use weir_proto::change::{Change, most_single_changes};
 
 /// It may have only a part of the directory. What is read of it beyond that is wrong, and noted as
@@ -18,7 +18,7 @@ pub struct DirView {
     entries: Entries,
     /// What this node's own requests did to names, each with its version, until the pushed changes
     /// catch up. Kept apart, because children must be sent only what has a single version.
-    ahead: BTreeMap<Name, (u64, Option<Arc<Entry>>)>,
+    ahead: BTreeMap<Name, (u64, Option<Shared<Entry>>)>,
     /// The sizes of the growing and failed generations in `entries`.
     sizes: FxHashMap<GenId, Size>,
     changed_ns: i64,
@@ -301,7 +301,7 @@ impl DirView {
         let mut taken = BTreeMap::new();
         for change in changes {
             match change {
-                Change::Info(info) => self.info = info.clone(),
+                Change::Info(info) => self.info = DirInfo::clone(info),
                 Change::Progress(id, progress) => {
                     if let Some(Size { progress: known, .. }) = self.sizes.get_mut(id) {
                         *known = Progress {
@@ -311,7 +311,7 @@ impl DirView {
                     }
                 }
                 Change::Entry(name, entry) => {
-                    let (old, new) = (self.entries.set(name, entry.as_deref()), entry.as_deref());
+                    let (old, new) = (self.entries.set_shared(name, entry.as_ref()), entry.as_deref());
                     let old_file = old.as_ref().and_then(Entry::file);
                     let size = old_file.and_then(|file| self.sizes.remove_entry(&file.current.id));
                     taken.extend(size.map(|(id, size)| (id, size.progress)));
@@ -373,7 +373,7 @@ impl DirView {
     pub(super) fn run_ahead(
         &mut self,
         name: &Name,
-        entry: Option<Arc<Entry>>,
+        entry: Option<Shared<Entry>>,
         version: u64,
         wall_ns: i64,
     ) -> bool {
@@ -403,8 +403,8 @@ impl DirView {
         }
         let newer = self.entries.iter().filter(|(_, entry)| entry.version > version);
         let names = few(newer, &self.entries)?.into_iter();
-        let names = names.map(|(name, entry)| Change::Entry(name, Some(Arc::new(entry))));
-        Some(names.chain(self.size_changes()).chain([Change::Info(self.info.clone())]).collect())
+        let names = names.map(|(name, entry)| Change::Entry(name, Some(entry.into())));
+        Some(names.chain(self.size_changes()).chain([Change::Info(self.info.clone().into())]).collect())
     }
 
     /// The changes that lead from this view to one with these whole contents.
@@ -427,7 +427,7 @@ impl DirView {
         let stale = differing.iter().filter(|(_, old, _)| old.is_some());
         let mut steps: Vec<_> = stale.map(|(name, ..)| Change::Entry(name.clone(), None)).collect();
         let filled = differing.into_iter().filter(|(.., new)| new.is_some());
-        steps.extend(filled.map(|(name, _, new)| Change::Entry(name, new.map(Arc::new))));
+        steps.extend(filled.map(|(name, _, new)| Change::Entry(name, new.map(Shared::from))));
         Some(steps)
     }
 }
@@ -438,7 +438,7 @@ pub fn contents(
     entries: &Entries,
     sizes: impl Iterator<Item = Change>,
 ) -> Vec<Change> {
-    [Change::Info(info.clone()), Change::Entries(entries.clone())]
+    [Change::Info(info.clone().into()), Change::Entries(entries.clone())]
         .into_iter()
         .chain(sizes)
         .collect()

@@ -233,7 +233,7 @@ impl Views {
         &mut self,
         dir: DirId,
         name: Name,
-        entry: Option<Arc<Entry>>,
+        entry: Option<weir_proto::Shared<Entry>>,
         version: u64,
         out: &mut Outbox,
     ) {

@@ -144,6 +144,7 @@ impl Listeners {
             let (info, is_empty) = shard.summary(dir);
             let (to, members_at) = (shard.version(dir), members.version(dir));
             let standing = Standing::of(&info, is_empty, members_at);
+            let info = Change::Info(info.into());
             if audience.standing != standing {
                 audience.standing = standing;
                 audience.due.extend(audience.listeners.keys());
@@ -160,7 +161,7 @@ impl Listeners {
                     changes = vec![Change::Entries(Default::default())];
                     changes.extend(duties.named(shard, dir, &listener.names));
                 }
-                changes.extend((from != Some(to)).then(|| Change::Info(info.clone())));
+                changes.extend((from != Some(to)).then(|| info.clone()));
                 audience.grown.remove(&node);
                 let notice =
                     Notice { serial, names, names_before, from, to, changes, is_empty, members_at };

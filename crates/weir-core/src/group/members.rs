@@ -43,8 +43,9 @@ impl Members {
             Change::Entry(name, entry) => {
                 let member = entry.as_deref().and_then(Entry::as_listed);
                 (entries.get(name) != member).then_some(())?;
-                entries.set(name, member.as_ref());
-                Change::Entry(name.clone(), member.map(Into::into))
+                let member = member.map(Into::into);
+                entries.set_shared(name, member.as_ref());
+                Change::Entry(name.clone(), member)
             }
             Change::Entries(all) => {
                 *entries = Some(listed(all)).filter(|new| new.iter().ne(entries.iter()))?;

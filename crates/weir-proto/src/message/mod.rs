@@ -249,7 +249,7 @@ pub struct Reply {
     /// A view at this version shows what the answer speaks of.
     pub version: u64,
     /// The names that the request changed.
-    pub names: Vec<(DirId, Name, Option<Arc<Entry>>)>,
+    pub names: Vec<(DirId, Name, Option<crate::Shared<Entry>>)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
