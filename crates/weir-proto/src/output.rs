@@ -13,6 +13,9 @@ pub struct Output {
     /// See [`Config::checks_invariants`](crate::Config::checks_invariants).
     pub checks_invariants: bool,
     pub changes: Vec<(Topic, Change)>,
+    /// The directories in which a [`Change::Entry`] has changed what [a listing](crate::Entry::as_listed) shows.
+    /// A commit does not.
+    pub relisted: std::collections::BTreeSet<crate::DirId>,
     /// A leader that replays its log sends these again, so the reason for each must stay true.
     pub releases: Vec<(NodeId, GenId)>,
     pub released_remains: Vec<(Incarnation, GenId)>,

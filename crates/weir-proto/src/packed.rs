@@ -158,7 +158,10 @@ impl<V: Pack> Packed<V> {
             let mut all: Vec<Pair> =
                 self.blocks[index..end].iter().flat_map(|block| pairs(block)).collect();
             let at = all.partition_point(|(other, _)| **other < *key);
-            all.splice(at..at + usize::from(had), value.map(|value| (key.to_vec(), value.to_vec())));
+            all.splice(
+                at..at + usize::from(had),
+                value.map(|value| (key.to_vec(), value.to_vec())),
+            );
             let each = all.len().div_ceil(all.len().div_ceil(MAX_RECORDS).max(1)).max(1);
             self.splice(index..end, all.chunks(each).map(pack).collect());
         }
@@ -306,8 +309,11 @@ fn patch(base: &[u8], value: &[u8]) -> Vec<u8> {
     let mut patch = Vec::with_capacity(value.len() + value.len() / 8);
     for (nth, new) in value.as_chunks::<8>().0.iter().enumerate() {
         let (old, mask_at) = (word(base, nth), patch.len());
+        let mut differing = u64::from_le_bytes(old) ^ u64::from_le_bytes(*new);
         patch.push(0);
-        for bit in (0..8).filter(|&bit| old[bit] != new[bit]) {
+        while differing != 0 {
+            let bit = differing.trailing_zeros() as usize / 8;
+            differing &= !(0xff << (8 * bit));
             patch[mask_at] |= 1 << bit;
             patch.push(new[bit]);
         }

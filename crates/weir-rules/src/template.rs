@@ -62,7 +62,7 @@ impl Template {
     /// The path that this names for `path`, which `pattern` matches.
     pub fn expand(&self, pattern: &Pattern, path: &[u8]) -> Vec<u8> {
         let captures = pattern.captures(path);
-        let mut filled = Vec::new();
+        let mut filled = Vec::with_capacity(self.text.len() + path.len());
         for piece in &self.pieces {
             match *piece {
                 Piece::Char(char) => filled.extend(char.encode_utf8(&mut [0; 4]).bytes()),
@@ -72,8 +72,10 @@ impl Template {
             }
         }
         // A `**/` that matched no directory leaves two slashes together.
-        let names = filled.split(|&byte| byte == b'/').filter(|name| !name.is_empty());
-        names.collect::<Vec<_>>().join(&b'/')
+        filled.dedup_by(|next, last| (*next, *last) == (b'/', b'/'));
+        filled.pop_if(|last| *last == b'/');
+        filled.drain(..usize::from(filled.first() == Some(&b'/')));
+        filled
     }
 
     /// Whether it gives `path` for some values of the wildcards.

@@ -225,12 +225,14 @@ impl Client {
     }
 
     pub fn complain_if_due(&mut self, roster: &crate::Roster, out: &mut Outbox) {
-        for (&group, requests) in &self.pending {
+        for (&group, requests) in self.pending.iter().filter(|(_, all)| !all.is_empty()) {
             let since = requests
                 .values()
                 .filter(|it| !it.request.is_poll())
                 .find_map(|it| it.first_sent_at);
-            if let (Some(since), Some(leader)) = (since, self.routes.known(group)) {
+            if let Some(since) = since
+                && let Some(leader) = self.routes.known(group)
+            {
                 self.complaints.advance((group, leader), since, roster, out);
             }
         }

@@ -571,6 +571,9 @@ impl Shard {
         if self.touched.last() != Some(&id) {
             self.touched.push(id);
         }
+        if old.as_ref().and_then(Entry::as_listed) != entry.as_deref().and_then(Entry::as_listed) {
+            output.relisted.insert(id);
+        }
         output.changes.push((Topic::Dir(id), Change::Entry(name.clone(), entry)));
         self.supersede(id, name, output);
         old

@@ -311,7 +311,8 @@ impl DirView {
                     }
                 }
                 Change::Entry(name, entry) => {
-                    let (old, new) = (self.entries.set_shared(name, entry.as_ref()), entry.as_deref());
+                    let (old, new) =
+                        (self.entries.set_shared(name, entry.as_ref()), entry.as_deref());
                     let old_file = old.as_ref().and_then(Entry::file);
                     let size = old_file.and_then(|file| self.sizes.remove_entry(&file.current.id));
                     taken.extend(size.map(|(id, size)| (id, size.progress)));
@@ -404,7 +405,12 @@ impl DirView {
         let newer = self.entries.iter().filter(|(_, entry)| entry.version > version);
         let names = few(newer, &self.entries)?.into_iter();
         let names = names.map(|(name, entry)| Change::Entry(name, Some(entry.into())));
-        Some(names.chain(self.size_changes()).chain([Change::Info(self.info.clone().into())]).collect())
+        Some(
+            names
+                .chain(self.size_changes())
+                .chain([Change::Info(self.info.clone().into())])
+                .collect(),
+        )
     }
 
     /// The changes that lead from this view to one with these whole contents.

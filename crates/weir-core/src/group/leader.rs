@@ -181,7 +181,7 @@ impl Leader {
                     } else if let Some(dir) = duties.grew(shard, generation, progress) {
                         let change = Change::Progress(generation, progress);
                         self.listeners.add(dir, &change, shard);
-                        self.publisher.add(Topic::Dir(dir), change, machine);
+                        self.publisher.add(Topic::Dir(dir), change);
                     }
                 }
                 for (to, sizes) in moved {
@@ -328,8 +328,11 @@ impl Leader {
             for change in [change].into_iter().chain(size) {
                 if let (Topic::Dir(dir), State::Shard(shard)) = (topic, &machine.state) {
                     self.listeners.add(dir, &change, shard);
+                    if !matches!(change, Change::Entry(..)) || output.relisted.contains(&dir) {
+                        self.publisher.relist(dir, &change, shard);
+                    }
                 }
-                self.publisher.add(topic, change, machine);
+                self.publisher.add(topic, change);
             }
         }
         output.replies.into_iter().for_each(|(node, reply)| self.reply(node, reply, out));

@@ -199,7 +199,11 @@ impl Machine {
             }
             let session = self.sessions.entry(sender).or_default();
             session.oldest = session.oldest.max(oldest.0);
-            session.replies = session.replies.split_off(&RequestId(session.oldest));
+            while let Some(had) =
+                session.replies.first_entry().filter(|it| it.key().0 < session.oldest)
+            {
+                had.remove();
+            }
             if id.0 < session.oldest || session.replies.contains_key(&id) {
                 return session.replies.get(&id).cloned();
             }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::machine::{Machine, State};
+use super::machine::Machine;
 use super::members::Members;
-use crate::{Awaited, Entries, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
+use crate::{Awaited, DirId, Entries, NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
+use weir_catalog::shard::Shard;
 use weir_catalog::view::{PULSE_EVERY, Views};
 use weir_proto::change::Change;
 use weir_proto::message::{Body, ToView, Update};
@@ -101,16 +102,17 @@ impl Publisher {
         }
     }
 
-    pub fn add(&mut self, topic: Topic, change: Change, machine: &Machine) {
-        if let (Topic::Dir(dir), State::Shard(shard)) = (topic, &machine.state)
-            && let Some(listed) = self.topics.get_mut(&Topic::Members(dir))
-        {
-            // Until the firing nobody reads them, so they wait for a tick.
-            listed.changes.extend(self.members.follow(dir, &change, shard));
-            if matches!(&change, Change::Info(info) if info.fired) && !listed.changes.is_empty() {
-                self.dirty.insert(Topic::Members(dir));
-            }
+    /// Keeps [`Topic::Members`] in step with a change of its directory.
+    pub fn relist(&mut self, dir: DirId, change: &Change, shard: &Shard) {
+        let Some(listed) = self.topics.get_mut(&Topic::Members(dir)) else { return };
+        // Until the firing nobody reads them, so they wait for a tick.
+        listed.changes.extend(self.members.follow(dir, change, shard));
+        if matches!(change, Change::Info(info) if info.fired) && !listed.changes.is_empty() {
+            self.dirty.insert(Topic::Members(dir));
         }
+    }
+
+    pub fn add(&mut self, topic: Topic, change: Change) {
         if let Topic::Dir(dir) = topic {
             self.add_output(Topic::Outputs(dir), &change);
         }
