@@ -64,6 +64,7 @@ pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir2";
 
 /// As [`WILL_MKDIR`], for a create. Three octal digits of its mode come before the path. If it exists, the thread's
 /// next `open` makes the file even without `O_CREAT`. Unless that opens a file of the mount, it must ask for this name alone.
+/// `ENOENT` says that a folder on the way is missing.
 pub const WILL_CREATE: &[u8] = b"user.weir.create:";
 
 /// With a server's process id after it, the abstract socket that hands out its memory.

@@ -238,6 +238,13 @@ impl Call {
         Ok(seen)
     }
 
+    /// Sends for a name along with the sync of a task's first look, which saves a round trip.
+    pub fn will_look_up(&self, dir: DirId, name: &Name) {
+        if self.process().task.views.needs_sync(dir).is_some() {
+            self.fs.node.will_look_up(dir, name);
+        }
+    }
+
     /// Whether `path` is another step's file, or a folder in `dir` on the way to one. Ranks tell each other of
     /// any other change outside weir, and must then find it.
     fn is_others_input(&self, dir: DirId, path: &Name) -> bool {

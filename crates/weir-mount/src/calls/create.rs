@@ -87,9 +87,11 @@ pub(crate) async fn announce(call: &Call, start: u64, mode_and_path: &[u8]) -> R
     let (mode, path) = mode_and_path.split_at_checked(3).ok_or_else(no)?;
     let mode = str::from_utf8(mode).ok().and_then(|it| u16::from_str_radix(it, 8).ok());
     let (mode, target) = (mode.ok_or_else(no)?, announced::find(call, start, path).await?);
-    let is_new = target.entry.is_none()
-        && target.below == 0
-        && path.rsplit(|&it| it == b'/').next() == Some(&target.name);
+    if target.below > 0 {
+        return Err(Error::plain(libc::ENOENT));
+    }
+    let is_new =
+        target.entry.is_none() && path.rsplit(|&it| it == b'/').next() == Some(&target.name);
     if !is_new || !target.dir_node_id.is_some_and(|parent| is_crowded(call, parent)) {
         return Err(no());
     }

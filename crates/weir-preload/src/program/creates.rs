@@ -64,6 +64,8 @@ pub unsafe fn open(
             sys::set_errno(sys::EINTR);
             return Some(-1);
         }
+        // Its folder is missing. A scan's writers all make that, and are then a crowd.
+        Err(ENOENT) => return None,
         Err(_) => {
             ALONE_UNTIL_NS.store(sys::coarse_ns().wrapping_add(ALONE_FOR_NS), Relaxed);
             return None;

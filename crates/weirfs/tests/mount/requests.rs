@@ -9,10 +9,14 @@ const RULES: &str = r#"files = [{ path = "raw/*", commit = "close", stream = tru
 const FILES: u32 = 40;
 const LOOK: &str = "a look at a caller takes another thread";
 
-fn start() -> Cluster {
+fn builder() -> weir_testkit::Builder {
     let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), RULES);
     let filter = "warn,fuser::request=debug,weir_process::sight=trace,weir_catalog::client=trace";
-    let cluster = builder.env("WEIR_LOG", filter).start();
+    builder.env("WEIR_LOG", filter)
+}
+
+fn start() -> Cluster {
+    let cluster = builder().start();
     cluster.shell(0, "mkdir raw").succeeds();
     cluster
 }
@@ -121,4 +125,13 @@ fn a_poller_that_becomes_an_archiver_waits_for_the_commit() {
     weir_testkit::operator::wait_ended_or_waiting(&cluster, &mut packer, "raw/a");
     finish(writer);
     assert_eq!(packer.succeeds(), "10\n");
+}
+
+/// Otherwise a scan's writers would each fetch their name under the kernel's lock on its folder, one after another.
+#[test]
+fn a_create_is_announced_again_once_its_missing_folder_has_been_made() {
+    let cluster = builder().env("WEIR_NO_PRELOAD", "0").start();
+    let make = "try: open(\"scan/chunk\", \"w\")\nexcept FileNotFoundError: os.mkdir(\"scan\"), open(\"scan/chunk\", \"w\")";
+    let log = log_of(&cluster, "ingest", &python(make));
+    assert_eq!(log.matches("user.weir.create:666scan/chunk").count(), 2, "{log}");
 }

@@ -19,9 +19,7 @@ pub(crate) async fn place_in(
     name: Name,
 ) -> Result<(Place, Option<Entry>)> {
     call.admit(&name).await?;
-    if call.process().task.views.needs_sync(dir).is_some() {
-        call.fs.node.will_look_up(dir, &name);
-    }
+    call.will_look_up(dir, &name);
     let look = |view: &DirView| {
         view.info().exists.then(|| (view.info().path.join(&name), view.get(&name)))
     };

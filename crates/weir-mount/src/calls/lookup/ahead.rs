@@ -29,8 +29,10 @@ async fn look_if_creating(call: &Call, dir: &Dir) -> Result<()> {
     if let Syscall::Open { flags, path_address } = syscall::current(call.tid).await
         && flags & libc::O_CREAT != 0
         && let Some(passed) = syscall::path(call.tid, path_address).await
-        && ends_at(Name::from(&passed[..]).split().0, &path)
+        && let passed = Name::from(&passed[..])
+        && ends_at(passed.split().0, &path)
     {
+        call.will_look_up(dir.id, &passed.split().1.into());
         call.look(dir.id, &path, |_| ()).await?;
     }
     Ok(())

@@ -38,6 +38,7 @@ async fn walk(call: &Call, start: u64, names: &[u8]) -> Result<Option<Target>> {
     let (mut names, mut path) = (Vec::from_iter(names.map(Name::from)).into_iter(), top.path());
     while let Some(name) = names.next().filter(|name| **name != *b"..") {
         path = path.join(&name);
+        call.will_look_up(dir, &name);
         match call.look(dir, &path, |view| view.get(&name)).await? {
             entry if names.len() == 0 || entry.is_none() => {
                 let below = names.len();
