@@ -89,8 +89,13 @@ impl<H: Host> Fs<H> {
         {
             return false;
         }
+        // What the view shows after this was true during the call. The other node needs longer than it takes.
+        self.sync(Topic::Dir(parent)).await;
         let made = self.wait_for(parent, Some(name), |view, _| view.get(name).map(drop));
-        self.timeout(TURN_LASTS, made).await;
+        if self.timeout(TURN_LASTS, made).await.is_some() {
+            return true;
+        }
+        // The view may only be slow.
         self.sync(Topic::Dir(parent)).await;
         self.look(parent, |view| view.get(name).is_some()).await
     }
