@@ -112,11 +112,12 @@ impl Node {
             store.prefault();
         }
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
+        let level = records.level;
         let disk = Recovered {
-            logs: records.to_logs(),
+            logs: records.into_logs(),
             copies: copies.clone(),
             bookmarks: marked,
-            level: records.level,
+            level,
         };
         let core = Core::new(config(&cluster, &spec, &net), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
@@ -129,7 +130,7 @@ impl Node {
         let links = Links::new(net.clone(), Lane::Catalog, catalog.clone(), tell.clone());
         let standby = StandbyThread::start(shell.clone(), net.clone(), &tasks)?;
         let persisted = move |batch| tell(Input::Persisted { batch });
-        let log = Log::start(&log_dir, owner, records, persisted)?;
+        let log = Log::start(&log_dir, owner, level, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
         let (saves, created) = (Saves::default(), Notify::new());
         let repairs_from = Instant::now().into();

@@ -23,7 +23,9 @@ const FREE_RECORD_BYTES: usize = 16 << 20;
 /// process comes to rest a little above this, so it aims lower than the 40 MiB that must stay free.
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (42 << 20);
 /// What of that margin is left by writes that have nowhere else to wait.
-const LAST_MARGIN_BYTES: usize = 16 << 20;
+const LAST_MARGIN_BYTES: usize = 24 << 20;
+/// With less of the margin left than this, calls that add to the heap wait for the arena to shrink.
+const WAITING_MARGIN_BYTES: usize = 28 << 20;
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
 const WIDER_MARGIN_BYTES: usize = 16 << 20;
 /// The arena gives up more than half, for as much as the excess is over this.
@@ -126,7 +128,9 @@ impl Overhead {
             return self.measure(shared);
         }
         self.program_bytes = self.program_bytes.max(mapped_bytes);
-        let unseen_bytes = queued_bytes + burst_bytes + self.program_bytes - mapped_bytes;
+        let unseen_bytes = queued_bytes + self.program_bytes - mapped_bytes;
+        shared.pressure.unseen_bytes.store(unseen_bytes, Relaxed);
+        let unseen_bytes = unseen_bytes + burst_bytes;
         let excess_bytes =
             || (resident_bytes().unwrap_or(0) + unseen_bytes).saturating_sub(allowed_bytes);
         self.excess_bytes = excess_bytes();
@@ -152,7 +156,8 @@ impl Overhead {
         self.excess_bytes > 0
     }
 
-    pub fn withhold(&mut self, Shared { arena, budget, withheld_bytes, .. }: &Shared) {
+    pub fn withhold(&mut self, shared: &Shared) {
+        let Shared { arena, budget, withheld_bytes, pressure, .. } = shared;
         let most_bytes = spare_bytes(budget, self.withheld.len() * PIECE_BYTES);
         let wanted_bytes = self.excess_bytes.max(record_bytes(budget)).min(budget.memory_bytes / 2);
         let needed_bytes = self.excess_bytes.saturating_sub(PRESSING_BYTES);
@@ -168,6 +173,12 @@ impl Overhead {
             self.withheld.extend(blanks);
         }
         withheld_bytes.store(self.withheld.len() * PIECE_BYTES, Relaxed);
+        let owed_pieces = pieces - self.withheld.len();
+        if std::mem::replace(&mut arena.free.lock().owed_pieces, owed_pieces) > owed_pieces {
+            budget.freed();
+        }
+        let is_short = owed_pieces > 0 && !leaves(shared, WAITING_MARGIN_BYTES);
+        pressure.is_short.store(is_short, Relaxed);
     }
 }
 
@@ -185,11 +196,14 @@ pub fn spare_bytes(budget: &Budget, withheld_bytes: usize) -> usize {
 
 /// Whether the heap can take `bytes` more, though the arena may be too full to make up for them.
 pub fn can_take(shared: &Shared, bytes: usize) -> bool {
-    let Shared { arena, budget, caps_process, .. } = shared;
-    let untouched_bytes = budget.memory_bytes - arena.free.lock().touched_bytes();
-    let needed_bytes = resident_bytes().unwrap_or(0) + untouched_bytes + bytes;
-    let limit_bytes = budget.memory_bytes + OVERHEAD_BYTES as usize - LAST_MARGIN_BYTES;
-    !caps_process.load(Relaxed) || needed_bytes <= limit_bytes
+    let untouched_bytes = shared.budget.memory_bytes - shared.arena.free.lock().touched_bytes();
+    leaves(shared, untouched_bytes + bytes + LAST_MARGIN_BYTES)
+}
+
+/// Whether the process is at least `bytes` below its limit.
+fn leaves(Shared { budget, caps_process, pressure, .. }: &Shared, bytes: usize) -> bool {
+    let used_bytes = || resident_bytes().unwrap_or(0) + pressure.unseen_bytes.load(Relaxed);
+    !caps_process.load(Relaxed) || used_bytes() + bytes <= budget.memory_bytes + OVERHEAD_BYTES as usize
 }
 
 /// Whether the arena could make up for the records of more spilled extents.

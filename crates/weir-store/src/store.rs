@@ -220,6 +220,7 @@ impl Store {
             );
         }
         self.0.shared.caps_process.store(true, Relaxed);
+        self.0.shared.budget.evictor.ring();
     }
 
     /// By how much it has shrunk the arena, or could.
@@ -230,7 +231,20 @@ impl Store {
 
     /// Has [`Self::cap_process`] leave room for the heap to grow by this much at any moment.
     pub fn expect_burst(&self, bytes: usize) {
-        self.0.shared.burst_bytes.store(bytes, Relaxed);
+        let Shared { burst_bytes, budget, .. } = &*self.0.shared;
+        if burst_bytes.swap(bytes, Relaxed) >> 20 != bytes >> 20 {
+            budget.evictor.ring();
+        }
+    }
+
+    /// Whether the heap has grown faster than the arena could shrink, so that a call which adds to it
+    /// should wait a little. Each such call asks, which has the process measured as often as it needs.
+    pub fn is_short_of_heap(&self) -> bool {
+        let Shared { pressure, budget, .. } = &*self.0.shared;
+        if pressure.count_call() {
+            budget.evictor.ring();
+        }
+        pressure.is_short.load(Relaxed)
     }
 
     /// Has the kernel back all of its memory, in the background.

@@ -77,6 +77,10 @@ impl Log {
             self.bytes -= cost(&entry);
             self.before = (entry.index, entry.term);
         }
+        // A start reads the whole log.
+        if self.entries.capacity() > 4 * KEPT_BYTES / ENTRY_BYTES {
+            self.entries.shrink_to(2 * self.entries.len().max(KEPT_BYTES / ENTRY_BYTES));
+        }
         assert_eq!(self.entries.is_empty(), self.bytes == 0, "the log's size is miscounted");
     }
 

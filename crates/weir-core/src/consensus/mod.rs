@@ -18,6 +18,8 @@ use weir_proto::replica_id::{ReplicaChange, ReplicaId, conf_change, sorted};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
+/// Entries are copied to be applied, and what they tell a leader is several times as large.
+const APPLIED_AT_ONCE_BYTES: usize = 256 << 10;
 
 /// The state that a group's log builds.
 pub(crate) trait Replicated {
@@ -25,6 +27,8 @@ pub(crate) trait Replicated {
     fn apply(&mut self, entry: &[u8]) -> Result<(), String>;
     /// An entry has changed who votes.
     fn note_new_voters(&mut self) {}
+    /// No leader will publish what the entries so far have changed.
+    fn drop_changes(&mut self) {}
     fn snapshot(&self) -> Vec<u8>;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
 }
@@ -97,6 +101,7 @@ impl Replica {
             max_election_tick: ELECTION_TICKS.end,
             applied: log.first_index().map_err(|error| error.to_string())? - 1,
             max_size_per_msg: 1 << 20,
+            max_committed_size_per_ready: APPLIED_AT_ONCE_BYTES as u64,
             max_uncommitted_size: 64 << 20,
             check_quorum: true,
             pre_vote: true,
@@ -366,6 +371,10 @@ impl Replica {
             }
             if let Some(last) = committed.last() {
                 self.as_if_stored(last.index, |raft| raft.advance_apply_to(last.index));
+            }
+            let bytes = committed.iter().map(|entry| entry.data.len()).sum::<usize>();
+            if bytes > APPLIED_AT_ONCE_BYTES / 2 && !self.leads() {
+                state.drop_changes();
             }
         }
         let applied = self.applied();

@@ -283,6 +283,10 @@ impl Replicated for Machine {
         self.has_changed = true;
     }
 
+    fn drop_changes(&mut self) {
+        self.output.changes = Vec::new();
+    }
+
     fn snapshot(&self) -> Vec<u8> {
         store(self)
     }

@@ -81,18 +81,18 @@ impl Core {
         config.host.levels.check_reach(disk.level)?;
         out.level = disk.level;
         let has_past = !disk.bookmarks.groups.is_empty();
-        let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
-        let is_blank = logs().next().is_none() && disk.copies.is_empty();
+        let mut logs = disk.logs.into_iter().filter(|(_, records)| !records.is_empty()).peekable();
+        let is_blank = logs.peek().is_none() && disk.copies.is_empty();
         let (mut groups, bookmarks) = (BTreeMap::new(), Keeper::new(disk.bookmarks, is_blank));
-        for (id, records) in logs() {
-            if let Some(lineage) = marked_lineage(records) {
+        for (id, records) in logs {
+            if let Some(lineage) = marked_lineage(&records) {
                 check_founding(lineage, &bookmarks)?;
                 continue;
             }
-            let group = Group::recover(*id, records, bookmarks.get(*id), &config, &out)
+            let group = Group::recover(id, &records, bookmarks.get(id), &config, &out)
                 .map_err(|cause| format!("the log of {id:?} is unreadable: {cause}"))?;
             check_founding(group.survivor().lineage, &bookmarks)?;
-            groups.insert(*id, group);
+            groups.insert(id, group);
         }
         Ok(Self {
             founding: Founding::new(!is_blank, has_past, &mut out),

@@ -224,7 +224,7 @@ async fn fired_above_hidden(node: &Fs<impl Host>, path: &Name) {
     let upwards = std::iter::successors(Some(path.clone()), parent);
     let mut above = upwards.skip_while(|path| !is_hidden(path)).skip(1);
     if let Some(dir) = above.find(|dir| pipeline.dir_rule(dir).is_some())
-        && await_all(node, &[dir]).await.is_ok()
+        && Box::pin(await_all(node, &[dir])).await.is_ok()
     {
         return;
     }

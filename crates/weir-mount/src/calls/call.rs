@@ -184,6 +184,9 @@ impl Call {
     pub async fn admit(&self, path: &Name) -> Result<()> {
         self.check_unbarred(path)?;
         self.serving(path).await?;
+        if self.fs.node.is_short_of_heap() {
+            Box::pin(self.fs.node.make_room_for_heap()).await;
+        }
         self.check_standing(path)
     }
 

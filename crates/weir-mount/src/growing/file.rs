@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
-use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, GenId, Meta, Name, Refusal};
@@ -21,6 +20,7 @@ use crate::growing::append_turns::AppendTurns;
 use crate::growing::extensions::Extensions;
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
+use crate::growing::watched::Watched;
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
 use crate::tasks::task::TaskState;
@@ -97,7 +97,7 @@ pub(crate) struct GrowingFile {
     /// Copies of parts of `state`, for the write path.
     is_decided: AtomicBool,
     declared_bytes: AtomicU64,
-    pub(super) state: watch::Sender<State>,
+    pub(super) state: Watched<State>,
 }
 
 pub(super) struct State {
@@ -185,7 +185,7 @@ impl GrowingFile {
             this: this.clone(),
             is_decided: false.into(),
             declared_bytes: state.growth.terms().shape.declared_bytes.unwrap_or(u64::MAX).into(),
-            state: watch::Sender::new(state),
+            state: Watched::new(state),
         })
     }
 
@@ -234,7 +234,7 @@ impl GrowingFile {
     }
 
     pub(super) async fn until(&self, holds: impl FnMut(&State) -> bool) {
-        drop(self.state.subscribe().wait_for(holds).await);
+        self.state.until(holds).await;
     }
 
     pub fn len(&self) -> u64 {

@@ -25,5 +25,6 @@ pub mod rule_in_force;
 pub mod table;
 mod taken;
 pub mod unwinding;
+mod watched;
 pub mod write_handle;
 pub mod writers;

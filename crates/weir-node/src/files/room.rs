@@ -251,6 +251,18 @@ impl Node {
         self.0.store.spare_bytes()
     }
 
+    /// See [`weir_store::Store::is_short_of_heap`].
+    pub fn is_short_of_heap(&self) -> bool {
+        self.0.store.is_short_of_heap()
+    }
+
+    /// Gives the store 50 ms at most to give up memory for the heap, so a call is slowed and never stalled.
+    pub async fn make_room_for_heap(&self) {
+        for _ in (0..10).take_while(|_| self.is_short_of_heap()) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    }
+
     pub fn room(&self) -> weir_store::Room {
         self.0.store.room()
     }

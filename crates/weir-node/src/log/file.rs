@@ -92,12 +92,7 @@ impl Place {
         Ok(log)
     }
 
-    /// Writes a new file beside the log.
-    pub fn draft(&self, records: &Records) -> io::Result<LogFile> {
-        self.draft_with(|draft| draft.append_all(records))
-    }
-
-    /// Drafts the log with `writes` added. It holds a frame at a time, since its node cannot spill either.
+    /// Drafts the log with `writes` added. It holds one frame at a time.
     pub fn redraft(&self, synced_bytes: Option<u64>, writes: &[LogWrite]) -> io::Result<LogFile> {
         self.draft_with(|draft| {
             match File::open(self.dir.join(NAME)) {
@@ -182,10 +177,6 @@ impl Place {
 }
 
 impl LogFile {
-    fn append_all(&mut self, records: &Records) -> io::Result<()> {
-        records.to_writes().try_for_each(|writes| self.append(&writes))
-    }
-
     fn new(file: File, salt: u64) -> Self {
         let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
         let (synced_bytes, zeroed_bytes, writes) = (0, 0, 0);

@@ -94,16 +94,16 @@ impl Log {
         }
     }
 
-    /// Goes on from `records`. `persisted` is told the last batch that each sync covered.
+    /// Goes on from what was [recovered](Self::recover) at `level`. `persisted` is told the last batch that each sync covered.
     pub fn start(
         dir: &Path,
         owner: Owner,
-        records: Records,
+        level: Level,
         persisted: impl Fn(u64) + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
         let (place, log) = (Place::new(dir, owner), Self(shared.clone()));
-        let run = move || shared.run(LogWriter::new(place, records), persisted);
+        let run = move || shared.run(LogWriter::new(place, level), persisted);
         std::thread::Builder::new().name("log".into()).spawn(run)?;
         Ok(log)
     }

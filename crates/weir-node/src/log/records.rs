@@ -22,15 +22,8 @@ impl Records {
         }
     }
 
-    pub fn to_logs(&self) -> Vec<(GroupId, Vec<Vec<u8>>)> {
-        self.logs.clone().into_iter().collect()
-    }
-
-    /// For each group, the writes that rebuild it.
-    pub fn to_writes(&self) -> impl Iterator<Item = Vec<LogWrite>> {
-        self.logs.iter().map(|(&group, records)| {
-            records.iter().map(|record| LogWrite::Append(group, record.clone())).collect()
-        })
+    pub fn into_logs(self) -> Vec<(GroupId, Vec<Vec<u8>>)> {
+        self.logs.into_iter().collect()
     }
 }
 

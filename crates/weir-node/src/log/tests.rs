@@ -23,7 +23,7 @@ impl Rig {
         let model = Log::recover(dir, OWNER).unwrap();
         let (acknowledge, acknowledged) = mpsc::channel();
         let persisted = move |batch| acknowledge.send(batch).unwrap();
-        let log = Log::start(dir, OWNER, model.clone(), persisted).unwrap();
+        let log = Log::start(dir, OWNER, model.level, persisted).unwrap();
         Self { log, acknowledged, batch: 0, model }
     }
 

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use weir_core::{Level, LogWrite};
 
-use super::Records;
 use super::file::{LogFile, Place};
 
 /// How long a compaction is put off after one has failed.
@@ -41,13 +40,12 @@ struct Compaction {
 
 impl LogWriter {
     /// Starts a new file, which leaves any torn tail behind.
-    pub fn new(mut place: Place, records: Records) -> Self {
-        place.level = place.level.max(records.level);
-        let state = match place.draft(&records).and_then(|draft| install(&place, draft)) {
+    pub fn new(mut place: Place, level: Level) -> Self {
+        place.level = place.level.max(level);
+        let state = match place.redraft(None, &[]).and_then(|draft| install(&place, draft)) {
             Ok(state) => state,
             Err(cause) => State::Failed { synced_bytes: None, unsynced: Vec::new(), cause },
         };
-        drop(records);
         let mut writer = Self { place, state, compaction: None, compact_after: Instant::now() };
         writer.retry();
         writer

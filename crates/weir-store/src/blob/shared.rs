@@ -19,6 +19,7 @@ use crate::disk::index::Index;
 use crate::disk::remote::SharedDisk;
 use crate::memory::arena::Arena;
 use crate::memory::budget::Budget;
+use crate::memory::pressure::Pressure;
 use crate::workers::Workers;
 
 /// How many extents are read from disk at once.
@@ -47,6 +48,7 @@ pub(crate) struct Shared {
     pub burst_bytes: AtomicUsize,
     /// How much of the arena is left empty to make up for the heap.
     pub withheld_bytes: AtomicUsize,
+    pub pressure: Pressure,
     /// Held while the index changes.
     pub index: Mutex<Index>,
     pub unindexed: Unindexed,
@@ -91,6 +93,7 @@ impl Shared {
             caps_process: AtomicBool::new(false),
             burst_bytes: AtomicUsize::new(0),
             withheld_bytes: AtomicUsize::new(0),
+            pressure: Pressure::default(),
             index: Mutex::default(),
             unindexed: Unindexed::default(),
             serial: AtomicU64::new(1),

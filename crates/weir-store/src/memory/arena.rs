@@ -76,8 +76,15 @@ impl Arena {
         let sizes = || lens.iter().map(|len| len.next_multiple_of(GRAIN_BYTES));
         let mut free = self.free.lock();
         self.budget.admit(claim, sizes().sum())?;
-        let starts: SmallVec<[usize; 4]> =
-            sizes().map_while(|size| free.take(size, claim.floor_pieces(), claim.pool())).collect();
+        // Busy writers would take each piece as it was freed, and the arena would never shrink.
+        let is_writers = claim.is_kept() && claim != Claim::Overhead;
+        let owed = if is_writers { free.owed_pieces } else { 0 };
+        let mut take = |size| {
+            let floor = claim.floor_pieces();
+            let floor = free.whole_pieces().clamp(floor, floor + owed);
+            free.take(size, floor, claim.pool())
+        };
+        let starts: SmallVec<[usize; 4]> = sizes().map_while(&mut take).collect();
         if starts.len() < lens.len() {
             starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
             if claim != Claim::Overhead {

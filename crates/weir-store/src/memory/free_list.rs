@@ -23,6 +23,8 @@ pub struct FreeList {
     untouched: usize,
     /// All of them are to be backed, however few are in use.
     pub prefaults: bool,
+    /// How many whole pieces the heap is still to get. Writers leave those too.
+    pub owed_pieces: usize,
     /// Taken from the end, where they may still be in the cache.
     recycled: Vec<usize>,
     scraps_by_start: BTreeMap<usize, usize>,

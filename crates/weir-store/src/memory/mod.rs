@@ -3,4 +3,5 @@
 pub mod arena;
 pub mod budget;
 pub mod free_list;
+pub mod pressure;
 pub mod process;

@@ -84,7 +84,8 @@ fn program_ranges() -> Vec<Range<usize>> {
         // The first object is the program.
         1
     }
-    let mut ranges = Vec::new();
+    // A heap profiler deadlocks if the callback allocates.
+    let mut ranges = Vec::with_capacity(8);
     // SAFETY: the callback uses nothing but what it is given.
     unsafe { libc::dl_iterate_phdr(Some(list), (&raw mut ranges).cast()) };
     ranges

@@ -69,7 +69,8 @@ impl Evictor {
     fn run(mut self) {
         while !self.shared.disk.is_closed() {
             self.reclaim();
-            if self.measured_at.elapsed() > TRUST {
+            let is_due = self.measured_at.elapsed() > TRUST;
+            if is_due {
                 self.measure_disk();
                 self.overhead.measure(&self.shared);
             }
@@ -81,9 +82,12 @@ impl Evictor {
             let budget = &self.shared.budget;
             if budget.readers_wait() || budget.writers_wait_for_memory() {
                 thread::park_timeout(Duration::from_millis(1));
-            } else if budget.anyone_waits() || self.shared.disk.has_vacancies() {
+            } else if budget.anyone_waits()
+                || self.shared.disk.has_vacancies()
+                || self.shared.pressure.is_short.load(Relaxed)
+            {
                 thread::park_timeout(TRUST);
-            } else if self.overhead.is_watched(&self.shared) {
+            } else if !is_due || self.overhead.is_watched(&self.shared) {
                 thread::park_timeout(overhead::MEASURE_EVERY);
             } else {
                 thread::park();
