@@ -310,6 +310,11 @@ impl Writer {
         (len <= MAX_CALL_BYTES).then(|| self.0.blob.try_read(offset, len).ok())?
     }
 
+    /// What it has yet to send to a second that is taking bytes.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.0.file.lock().decider.backlog_bytes(&self.0.file.context())
+    }
+
     pub fn progress(&self) -> Progress {
         self.0.file.look(Decider::progress).unwrap_or_default()
     }

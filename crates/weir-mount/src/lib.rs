@@ -42,7 +42,7 @@ pub use commands::branch::{Branch, Rank};
 pub use commands::mount::{Mount, StepTotals};
 pub use commands::parts::TaskEnd;
 pub use commands::run::Task;
-pub use commands::running::{Attempting, HeldBy, RunningTask};
+pub use commands::running::{Attempting, HeldBy, RunningTask, Streaming};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::night_record::FileEvent;

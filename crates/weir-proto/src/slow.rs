@@ -29,6 +29,9 @@ pub struct Effort {
     /// If it waits for a link that crawls, how long that would take to carry what its node's attempts wait for.
     #[serde(default)]
     pub crawl: Duration,
+    /// How far it has fallen behind a match that still grows, if a repeat could yet catch up.
+    #[serde(default)]
+    pub trail: Duration,
 }
 
 impl Effort {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{Name, TaskId};
+use weir_core::{DirId, GenId, Name, TaskId};
 
 use crate::commands::mount::Mount;
 use crate::commands::stopping::stop;
@@ -47,7 +47,24 @@ pub struct Attempting {
     pub awaits_link: bool,
     /// The size of its members, if it is a part.
     pub share_bytes: Option<u64>,
+    pub streaming: Option<Streaming>,
 }
+
+/// How far an attempt has come that has begun to read a match which still grows.
+#[derive(Clone, Copy)]
+pub struct Streaming {
+    pub dir: DirId,
+    pub id: GenId,
+    /// What this node has heard of from the match's home.
+    pub known_bytes: u64,
+    pub read_bytes: u64,
+    /// Of its outputs, and the part of that which waits for seconds that are taking bytes.
+    pub written_bytes: u64,
+    pub unsent_bytes: u64,
+}
+
+/// How many of an attempt's outputs are looked at.
+const OUTPUTS_FOLLOWED: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HeldBy {
@@ -82,16 +99,38 @@ impl Mount {
             let awaits_link = held_by == Some(HeldBy::ItsMatch)
                 || held_by < Some(HeldBy::Others)
                     && (run.first.get() == Some(&First::Exit) || own.next().is_some());
-            let (task, path) = (work.task, work.path.clone());
             Some(Attempting {
-                task,
-                path,
+                task: work.task,
+                path: work.path.clone(),
                 awaits_link,
                 held_by: held_by.unwrap_or(HeldBy::Nobody),
                 share_bytes,
+                streaming: self.streaming(task, &work.path, held_by == Some(HeldBy::ItsMatch)),
             })
         };
         tasks.iter().filter_map(describe).collect()
+    }
+
+    /// One that `waits` for a large read has not fallen behind with what has come.
+    fn streaming(&self, task: &TaskState, path: &Name, waits: bool) -> Option<Streaming> {
+        let handles = self.fs.sharing.handles_of(task.key).into_iter();
+        let readers = handles.filter(|it| it.file.named.path() == *path).filter_map(|handle| {
+            let reader = handle.file.reader().filter(|it| it.try_size().is_none())?;
+            let read_bytes = reader.guards.followed_to.load(Relaxed);
+            Some((read_bytes.max(reader.ring_slot.read_offset()), handle.file.named.dir(), reader))
+        });
+        let (read_bytes, dir, reader) = readers.max_by_key(|it| it.0).filter(|it| it.0 > 0)?;
+        let (id, known_bytes) = (reader.reading.id(), reader.reading.safe_bytes());
+        let outputs = task.growing_files(OUTPUTS_FOLLOWED).into_iter();
+        let outputs = Vec::from_iter(outputs.filter_map(|id| self.fs.growing_files.get(id)));
+        Some(Streaming {
+            dir,
+            id,
+            known_bytes,
+            read_bytes: read_bytes.max(known_bytes * u64::from(waits)),
+            written_bytes: outputs.iter().map(|it| it.writer.stored_bytes()).sum(),
+            unsent_bytes: outputs.iter().map(|it| it.writer.backlog_bytes()).sum(),
+        })
     }
 
     pub fn running_tasks(&self) -> Vec<RunningTask> {

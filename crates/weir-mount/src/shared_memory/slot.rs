@@ -66,6 +66,11 @@ impl RingSlot {
         self.log().map_or(0, |log| log.reach())
     }
 
+    /// How far the program has read through it, or 0.
+    pub fn read_offset(&self) -> u64 {
+        self.outlet().map_or(0, |flow| flow.position().offset)
+    }
+
     /// Sends the program's next call to the mount.
     pub fn close(&self) {
         self.flow().map(|flow| flow.close());

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{DirId, DirView, Effort, Kind, Name, State, TaskId};
-use weir_mount::{Attempting, HeldBy};
+use weir_mount::{Attempting, HeldBy, Streaming};
 use weir_node::Node;
 
 use super::Server;
+use super::trailing::{FIRST_SPAN, Follower};
 
 const SAMPLED_EVERY: Duration = Duration::from_millis(200);
 /// A repeat must fetch its match and copy its outputs again, so an attempt is allowed as long as that may take.
@@ -32,6 +33,11 @@ struct Meter {
     /// What the node had sent and received when it began to wait for its link, with its match whole.
     link_wait: Option<Traffic>,
     has_told_of_crawl: bool,
+    /// For how long it has been sampled.
+    age: Duration,
+    /// Set while its match grows.
+    follower: Option<Follower>,
+    has_told_of_trail: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +56,8 @@ struct Size {
 
 pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
     let (node, mut meters) = (&server.node, BTreeMap::<TaskId, Meter>::new());
+    // For how long the latest matches have grown that were followed here.
+    let mut growth = FIRST_SPAN;
     loop {
         let began = Instant::now();
         sleep(SAMPLED_EVERY).await;
@@ -67,6 +75,10 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
                 continue;
             };
             _ = timeout(SAMPLED_EVERY, meter.sample(node, &attempt, span)).await;
+            if let Some(followed) = meter.follow(node, &attempt, span) {
+                // That attempt may have started late.
+                growth = followed.max(growth * 3 / 4);
+            }
             meter.link_wait =
                 meter.link_wait.or(traffic).filter(|_| attempt.awaits_link && meter.size.is_some());
             meters.insert(attempt.task, meter);
@@ -76,7 +88,7 @@ pub(super) async fn report(server: &Server, step: &Arc<str>) -> Infallible {
         for (&task, meter) in &mut meters {
             let rate = traffic.and_then(|now| meter.crawling_rate(now));
             let crawl = rate.map(|rate| Duration::from_secs_f64(awaited_bytes as f64 / rate));
-            news.extend(meter.news(task, crawl.unwrap_or_default()));
+            news.extend(meter.news(task, crawl.unwrap_or_default(), growth));
         }
         if !news.is_empty() {
             node.tell_efforts(step.clone(), news);
@@ -123,6 +135,24 @@ impl Meter {
         }
     }
 
+    /// Gives the time for which it has followed its match, once that is whole.
+    fn follow(&mut self, node: &Node, attempt: &Attempting, span: Duration) -> Option<Duration> {
+        self.age += span;
+        if self.size.is_some() {
+            return self.follower.take().map(|_| self.age);
+        }
+        match attempt.streaming.filter(|_| attempt.held_by != HeldBy::Others) {
+            None => self.follower = self.follower.take().map(|_| Follower::default()),
+            Some(Streaming { dir, id, known_bytes, read_bytes, written_bytes, unsent_bytes }) => {
+                let told_bytes = node.try_look(dir, |view| view.progress(id).safe_bytes);
+                let Follower { input, output } = self.follower.get_or_insert_default();
+                input.note(self.age, known_bytes.max(told_bytes.unwrap_or(0)), read_bytes);
+                output.note(self.age, written_bytes, written_bytes.saturating_sub(unsent_bytes));
+            }
+        }
+        None
+    }
+
     fn excess(&self) -> Duration {
         self.size.map_or(Duration::ZERO, |size| {
             let allowed = Duration::from_secs_f64(size.bytes as f64 / REPEATED_BYTES_PER_S);
@@ -131,16 +161,19 @@ impl Meter {
     }
 
     /// Only when a figure has grown by an eighth, or the lag is over, so a long attempt says little.
-    fn news(&mut self, task: TaskId, crawl: Duration) -> Option<Effort> {
+    fn news(&mut self, task: TaskId, crawl: Duration, growth: Duration) -> Option<Effort> {
         let (lag, work) = (self.excess(), self.work);
         let has_grown = |now: Duration, told: Duration| now >= Effort::LEAST.max(told + told / 8);
         let is_news =
             lag < self.told.0 || has_grown(lag, self.told.0) || has_grown(work, self.told.1);
         let crawls = !crawl.is_zero();
         let has_changed = std::mem::replace(&mut self.has_told_of_crawl, crawls) != crawls;
-        (is_news || has_changed).then(|| {
+        let trail = self.follower.as_ref().map_or(Duration::ZERO, |it| it.trail(self.age, growth));
+        let trails = !trail.is_zero();
+        let has_turned = std::mem::replace(&mut self.has_told_of_trail, trails) != trails;
+        (is_news || has_changed || has_turned).then(|| {
             self.told = (lag, work);
-            Effort { task, lag, work, crawl }
+            Effort { task, lag, work, crawl, trail }
         })
     }
 }

@@ -26,6 +26,7 @@ mod task_socket;
 mod tasks;
 mod trees;
 mod unusable;
+mod trailing;
 mod vitals;
 mod workers;
 

@@ -115,3 +115,29 @@ fn an_attempt_behind_a_slow_link_is_moved_though_it_has_only_one_peer() {
     [slow, spare].into_iter().for_each(|worker| drop(exits(worker, 0)));
     assert_eq!(read(&cluster, 0, "cal/1/b.vis"), sum);
 }
+
+#[test]
+fn a_follower_that_falls_behind_is_moved_while_its_match_still_grows() {
+    let cluster = cluster(RULES);
+    let line = r#"
+        if [ $2 = 1 ]; then await go; fi
+        if [ $NODE = 3 ]; then exec < "$1"; head -c 1 > /dev/null; note held; await go; fi
+        cksum < "$1" > cal/$2/$3.vis"#;
+    let peers = calibrator(&cluster, 1, 5, line);
+    ingest(&cluster, 0, "1/{a..e}");
+    ["a", "b", "c", "d", "e"].map(|chunk| await_notes(&cluster, &format!("tries-1-{chunk}"), 1));
+    let slow = calibrator(&cluster, 3, 1, line);
+    let write = r#"mkdir raw/2 cal/2; exec 3> raw/2/a.vis; echo >&3; read -r
+        until [ -s "$SCRATCH/go" ]; do head -c 2M /dev/urandom >&3; sleep 0.1; done
+        exec 3>&-; cksum < raw/2/a.vis"#;
+    let mut writer = cluster.task(0, "ingest", write);
+    await_notes(&cluster, "held", 1);
+    let spare = calibrator(&cluster, 2, 1, line);
+    writer.send_line("");
+    assert_eq!(await_notes(&cluster, "tries-2-a", 2), ["3", "2"]);
+    release(&cluster, "go");
+    let sum = writer.succeeds();
+    finish(&cluster, "ingest");
+    [peers, slow, spare].into_iter().for_each(|worker| drop(exits(worker, 0)));
+    assert_eq!(read(&cluster, 0, "cal/2/a.vis"), sum);
+}

@@ -157,16 +157,20 @@ impl Peers {
     /// No more than there are free slots for. None if they are on many nodes: that is an overload, or
     /// harder work, which a repeat would only add to.
     fn take_far_behind(&mut self, queue: &Queue, root: &Root) -> Vec<TaskId> {
-        if self.running.is_empty() || self.ended.is_empty() {
+        if self.running.is_empty() {
             return Vec::new();
         }
         let mut works = Vec::from_iter(self.ended.iter().copied());
         works.sort_unstable();
-        let most_lag = LEAST_LAG + works[works.len() * 9 / 10] * TIMES_THE_PEERS;
-        let lags = |it: &&Effort| it.lag >= most_lag && works.len() >= FEWEST_PEERS;
+        let most_lag = works.get(works.len() * 9 / 10).map(|&it| LEAST_LAG + it * TIMES_THE_PEERS);
+        let lags = |it: &&Effort| {
+            // A follower's peers are those that keep up beside it.
+            !it.trail.is_zero() && queue.claims.len() > FEWEST_PEERS
+                || works.len() >= FEWEST_PEERS && most_lag.is_some_and(|most| it.lag >= most)
+        };
         let mut behind = Vec::from_iter(self.running.values().filter(lags).map(|it| it.task));
         // A link's rate is measured, so one peer will do to show that others' are better. It holds up all on its node.
-        let crawling = self.running.values().filter(|it| it.crawl >= most_lag * 2);
+        let crawling = self.running.values().filter(|it| most_lag.is_some_and(|most| it.crawl >= most * 2));
         let crawling = BTreeSet::from_iter(crawling.map(|it| it.task.node));
         if !crawling.is_empty() {
             behind.retain(|task| !crawling.contains(&task.node));

@@ -64,7 +64,7 @@ impl Night {
             "s",
             tasks
                 .into_iter()
-                .map(|&task| Effort { task, lag, work, crawl: Duration::ZERO })
+                .map(|&task| Effort { task, lag, work, crawl: Duration::ZERO, trail: Duration::ZERO })
                 .collect(),
         );
     }
@@ -194,9 +194,21 @@ fn a_link_that_crawls_loses_all_its_attempts_at_once_unless_the_peers_took_as_lo
         let shares_its_node =
             |it: &&TaskId| running.iter().filter(|other| other.node == it.node).count() == 2;
         let task = *running.iter().find(shares_its_node).unwrap();
-        let effort = Effort { task, lag: Duration::ZERO, work: SECOND, crawl: SECOND * 20 };
+        let (lag, trail) = Default::default();
+        let effort = Effort { task, lag, work: SECOND, crawl: SECOND * 20, trail };
         night.mover.told(&night.bench.root, "s", vec![effort]);
         let moved = night.wait(TICK);
         assert!(moved.len() == moves && moved.iter().all(|it| it.node == task.node), "{moved:?}");
+    }
+}
+
+#[test]
+fn a_follower_that_trails_is_moved_in_the_first_scan_unless_it_has_few_peers_or_many_trail() {
+    for (started, trailing, moves) in [(8, 2, 2), (8, 3, 0), (4, 1, 0)] {
+        let mut night = Night::new("steps.s.retry = 'clean'");
+        let (running, (lag, work, crawl)) = (night.start(started), Default::default());
+        let effort = |&task| Effort { task, lag, work, crawl, trail: SECOND };
+        night.mover.told(&night.bench.root, "s", running[..trailing].iter().map(effort).collect());
+        assert_eq!((night.wait(TICK).len(), night.slow().len()), (moves, moves));
     }
 }
