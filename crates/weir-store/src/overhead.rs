@@ -44,6 +44,8 @@ const AMPLE_MEMORY_BYTES: usize = 4 << 30;
 pub const ROOMY_MEMORY_BYTES: usize = 64 << 20;
 /// It is busy once the arena and the heap use this much between them.
 const BUSY_BYTES: usize = 24 << 20;
+/// Once so much of the program is resident, what only a start needs is let go.
+const STARTED_PROGRAM_BYTES: usize = 16 << 20;
 /// The catalog can grow while nothing happens in the store.
 pub const MEASURE_EVERY: Duration = Duration::from_millis(500);
 /// A process that uses less of a core than this is idle, and its queues do not grow.
@@ -126,6 +128,11 @@ impl Overhead {
             divide_program();
             (self.has_been_busy, self.mapped) = (true, None);
             return self.measure(shared);
+        }
+        if budget.memory_bytes < ROOMY_MEMORY_BYTES
+            && (self.program_bytes + 1..=mapped_bytes).contains(&STARTED_PROGRAM_BYTES)
+        {
+            trim_program();
         }
         self.program_bytes = self.program_bytes.max(mapped_bytes);
         let unseen_bytes = queued_bytes + self.program_bytes - mapped_bytes;

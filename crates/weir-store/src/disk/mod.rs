@@ -9,6 +9,7 @@ pub mod remote;
 mod vacancies;
 
 use std::fs::{File, OpenOptions};
+use std::io::ErrorKind::InvalidInput;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -131,8 +132,13 @@ impl Disk {
 
     /// Takes charge of a segment's file, which is deleted when the last reference goes.
     pub fn segment(self: &Arc<Self>, number: u64, file: File) -> Arc<Segment> {
-        // A file system without direct I/O refuses this, and goes through the page cache.
+        // A file system without direct I/O refuses this, and goes through the page cache. An overlay
+        // on such a one refuses only the reads and writes.
+        static PAGE: Scratch = Scratch::new(PAGE_BYTES);
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
+        if PAGE.with(|page| file.read_at(page, 0)).is_err_and(|it| it.kind() == InvalidInput) {
+            let _ = fcntl_setfl(&file, OFlags::empty());
+        }
         let end = AtomicU64::new(PAGE_BYTES as u64);
         Arc::new(Segment { disk: self.clone(), number, file, end })
     }

@@ -83,7 +83,12 @@ pub fn write_now(blob: &Arc<Blob>, spare_bytes: u64) -> io::Result<()> {
     // A piece that is being spilled is left to that spill, which may fail.
     loop {
         let was_spilling = is_spilling(blob);
-        write(shared, [blob.clone()].into_iter(), spare_bytes, || true)?;
+        write(shared, [blob.clone()].into_iter(), spare_bytes, || true).inspect_err(|error| {
+            // A commit waits for such a copy, so status must give the cause.
+            if spare_bytes == u64::MAX {
+                shared.errands.note(Err(io::Error::new(error.kind(), error.to_string())));
+            }
+        })?;
         if !was_spilling && !is_spilling(blob) {
             return Ok(());
         }

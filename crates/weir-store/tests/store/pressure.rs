@@ -249,6 +249,21 @@ async fn a_failing_disk_stalls_writers_until_it_recovers() {
 }
 
 #[tokio::test]
+async fn a_disk_that_refuses_a_copy_which_it_must_take_is_named_until_it_recovers() {
+    let (store, dir) = open(16, 1024);
+    let squatters: Vec<_> = (0..200).map(|n| dir.path().join(format!("{n:08}.segment"))).collect();
+    squatters.iter().for_each(|path| std::fs::create_dir(path).unwrap());
+    let blob = store.create(id(0), HOME);
+    append(&blob, 200).await;
+    blob.seal();
+    assert!(store.save(id(0), u64::MAX).await.is_err());
+    assert!(store.usage().disk_error.is_some());
+    squatters.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    store.save(id(0), u64::MAX).await.unwrap();
+    eventually("a sound disk", || store.usage().disk_error.is_none()).await;
+}
+
+#[tokio::test]
 async fn the_records_of_spilled_bytes_count_against_the_cap() {
     let (store, _dir) = open(32, 1024);
     let blob = store.create(id(0), HOME);

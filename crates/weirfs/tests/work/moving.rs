@@ -125,7 +125,7 @@ fn a_follower_that_falls_behind_is_moved_while_its_match_still_grows() {
         cksum < "$1" > cal/$2/$3.vis"#;
     let peers = calibrator(&cluster, 1, 5, line);
     ingest(&cluster, 0, "1/{a..e}");
-    ["a", "b", "c", "d", "e"].map(|chunk| await_notes(&cluster, &format!("tries-1-{chunk}"), 1));
+    ('a'..='e').for_each(|chunk| drop(await_notes(&cluster, &format!("tries-1-{chunk}"), 1)));
     let slow = calibrator(&cluster, 3, 1, line);
     let write = r#"mkdir raw/2 cal/2; exec 3> raw/2/a.vis; echo >&3; read -r
         until [ -s "$SCRATCH/go" ]; do head -c 2M /dev/urandom >&3; sleep 0.1; done
