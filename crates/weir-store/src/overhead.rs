@@ -181,7 +181,11 @@ impl Overhead {
         }
         withheld_bytes.store(self.withheld.len() * PIECE_BYTES, Relaxed);
         let owed_pieces = pieces - self.withheld.len();
-        if std::mem::replace(&mut arena.free.lock().owed_pieces, owed_pieces) > owed_pieces {
+        let mut free = arena.free.lock();
+        free.withheld_pieces = self.withheld.len();
+        let owed_before = std::mem::replace(&mut free.owed_pieces, owed_pieces);
+        drop(free);
+        if owed_before > owed_pieces {
             budget.freed();
         }
         let is_short = owed_pieces > 0 && !leaves(shared, WAITING_MARGIN_BYTES);
@@ -210,7 +214,8 @@ pub fn can_take(shared: &Shared, bytes: usize) -> bool {
 /// Whether the process is at least `bytes` below its limit.
 fn leaves(Shared { budget, caps_process, pressure, .. }: &Shared, bytes: usize) -> bool {
     let used_bytes = || resident_bytes().unwrap_or(0) + pressure.unseen_bytes.load(Relaxed);
-    !caps_process.load(Relaxed) || used_bytes() + bytes <= budget.memory_bytes + OVERHEAD_BYTES as usize
+    !caps_process.load(Relaxed)
+        || used_bytes() + bytes <= budget.memory_bytes + OVERHEAD_BYTES as usize
 }
 
 /// Whether the arena could make up for the records of more spilled extents.

@@ -170,7 +170,11 @@ impl<H: Host> File<H> {
     /// What it has yet to send to a second that is taking bytes.
     pub fn backlog_bytes(&self, cx: &Context<H>) -> u64 {
         let copies = self.writer.iter().flat_map(|writer| writer.copies.iter());
-        copies.filter(|it| it.behind_by(cx, 0).is_some()).map(Second::unsent_bytes).max().unwrap_or(0)
+        copies
+            .filter(|it| it.behind_by(cx, 0).is_some())
+            .map(Second::unsent_bytes)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Whether the next write should [wait a little](crate::unsent) for the second copy.

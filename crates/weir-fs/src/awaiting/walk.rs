@@ -29,7 +29,7 @@ pub async fn walk(node: &Fs<impl Host>, path: &Name, sync: bool) -> Result<Walk>
         if sync {
             node.sync(Topic::Dir(dir)).await;
             // Only a retired node is refused, and its next look waits.
-            let _ = node.mend_dir(dir, &name.into()).await;
+            let _ = Box::pin(node.mend_dir(dir, &name.into())).await;
         }
         let place = Place { dir, name: name.into(), path: so_far.clone() };
         match node.look(dir, |view| view.get(name)).await {

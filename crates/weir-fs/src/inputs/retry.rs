@@ -81,7 +81,7 @@ pub async fn through_retries<T, F: Future<Output = Result<T>>>(
 ) -> Result<T> {
     let (limit, mut since) = (Source::of(call.node(), path).limit.unwrap_or(TROUBLE_LIMIT), None);
     loop {
-        await_retry(call, path).await?;
+        Box::pin(await_retry(call, path)).await?;
         match wait().await {
             Err(Error {
                 why:
@@ -106,7 +106,7 @@ pub async fn await_entry(call: &impl Caller, path: &Name) -> Result<(Place, Entr
     loop {
         let wait = || call.wait_within(path, Awaited::Missing, limit, entry());
         match through_retries(call, path, wait).await {
-            Ok((place, entry)) if short::await_member(call, &place, &entry).await? => {}
+            Ok((place, entry)) if Box::pin(short::await_member(call, &place, &entry)).await? => {}
             Ok(found) => return Ok(found),
             Err(error) => Box::pin(short::explain_missing(call, path, error)).await?,
         }

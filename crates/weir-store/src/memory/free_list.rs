@@ -23,6 +23,8 @@ pub struct FreeList {
     untouched: usize,
     /// All of them are to be backed, however few are in use.
     pub prefaults: bool,
+    /// How many have been taken only to be left empty, for the heap.
+    pub withheld_pieces: usize,
     /// How many whole pieces the heap is still to get. Writers leave those too.
     pub owed_pieces: usize,
     /// Taken from the end, where they may still be in the cache.
@@ -54,7 +56,7 @@ impl FreeList {
     /// Whether more pages should be backed ahead of use. The lead grows with what is in use, so that
     /// an idle server stays small.
     pub fn wants_faulting(&self) -> bool {
-        let in_use = self.untouched - self.recycled.len();
+        let in_use = (self.untouched - self.recycled.len()).saturating_sub(self.withheld_pieces);
         self.untouched < self.pieces
             && (self.prefaults || self.recycled.len() < in_use.min(MAX_LEAD_PIECES))
     }

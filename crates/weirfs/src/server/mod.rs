@@ -24,9 +24,9 @@ mod succession;
 mod supervisor;
 mod task_socket;
 mod tasks;
+mod trailing;
 mod trees;
 mod unusable;
-mod trailing;
 mod vitals;
 mod workers;
 

@@ -80,7 +80,8 @@ mod tests {
 
     #[test]
     fn the_slower_a_follower_is_the_sooner_it_is_found() {
-        let found = [20.0, 45.0, 50.0, 58.0].map(|it| found_at(|at| at * 60.0 * MB, |at| at * it * MB));
+        let found =
+            [20.0, 45.0, 50.0, 58.0].map(|it| found_at(|at| at * 60.0 * MB, |at| at * it * MB));
         assert_eq!(found, [Some(2), Some(5), Some(8), None]);
     }
 

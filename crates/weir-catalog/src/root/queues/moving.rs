@@ -170,7 +170,8 @@ impl Peers {
         };
         let mut behind = Vec::from_iter(self.running.values().filter(lags).map(|it| it.task));
         // A link's rate is measured, so one peer will do to show that others' are better. It holds up all on its node.
-        let crawling = self.running.values().filter(|it| most_lag.is_some_and(|most| it.crawl >= most * 2));
+        let crawling =
+            self.running.values().filter(|it| most_lag.is_some_and(|most| it.crawl >= most * 2));
         let crawling = BTreeSet::from_iter(crawling.map(|it| it.task.node));
         if !crawling.is_empty() {
             behind.retain(|task| !crawling.contains(&task.node));

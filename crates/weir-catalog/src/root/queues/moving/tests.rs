@@ -64,7 +64,13 @@ impl Night {
             "s",
             tasks
                 .into_iter()
-                .map(|&task| Effort { task, lag, work, crawl: Duration::ZERO, trail: Duration::ZERO })
+                .map(|&task| Effort {
+                    task,
+                    lag,
+                    work,
+                    crawl: Duration::ZERO,
+                    trail: Duration::ZERO,
+                })
                 .collect(),
         );
     }
