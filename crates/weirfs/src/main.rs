@@ -1,9 +1,13 @@
 //! The `weir` program: a node's server, and the commands that start, use and watch a cluster.
 
 /// Stands in for the standard one throughout the program. That makes a write for each part of its
-/// line, so tasks that share a log would garble each other's messages.
+/// line, so tasks that share a log would garble each other's messages. And it panics if that log's
+/// disk is full, which must not end a worker.
 macro_rules! eprintln {
-    ($($parts:tt)*) => { eprint!("{}", format!($($parts)*) + "\n") };
+    ($($parts:tt)*) => {{
+        let line = format!($($parts)*) + "\n";
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    }};
 }
 
 mod admin;

@@ -317,7 +317,7 @@ fn run_task(
         }
     };
     let has_left_input = input_position.is_some() && input_position == setting::input_position();
-    let last_words = last_words.finish(ending != Ending::Exited(0));
+    let last_words = last_words.finish(&mut ending);
     let ended = Ended { ending, reaped, has_left_input, last_words };
     let (report, stopped_by) = server.end(&ended, signals.as_ref());
     if let (Some(signal), Ending::Exited(0)) = (stopped_by, ending)

@@ -4,7 +4,7 @@
 //! task's is left as it is, and is read back if it is a file.
 
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 use std::thread::JoinHandle;
@@ -12,8 +12,14 @@ use std::thread::JoinHandle;
 use nix::sys::signal::{SigSet, SigmaskHow};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, fstat, fstatfs};
+use rustix::io::Errno;
 use rustix::stdio::{stderr, stdout};
 use weir_core::{MOST_LAST_WORDS, Name};
+
+use super::Ending;
+
+/// The status with which a program reports one.
+const WRITE_ERROR: i32 = 1;
 
 pub enum LastWords {
     Unknown,
@@ -27,6 +33,9 @@ pub struct Relay {
     pipe: PipeReader,
     is_open: bool,
     tail: Vec<u8>,
+    /// Whether the task's standard output comes this way too, which may be its result.
+    has_output: bool,
+    refusal: Option<Errno>,
 }
 
 impl LastWords {
@@ -48,7 +57,8 @@ impl LastWords {
         let file = |stream| fstat(stream).map(|it| (it.st_dev, it.st_ino));
         // Lines that go to one place keep their order.
         let output = (file(stdout()) == file(stderr())).then(|| errors.try_clone()).transpose()?;
-        let relay = Relay { pipe, is_open: true, tail: Vec::new() };
+        let has_output = output.is_some();
+        let relay = Relay { pipe, is_open: true, tail: Vec::new(), has_output, refusal: None };
         // The task's signals are for the first thread.
         let mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
         let thread = std::thread::Builder::new().spawn(move || relay.run(&stopped));
@@ -60,13 +70,20 @@ impl LastWords {
     }
 
     /// Comes once the command has ended, and has been dropped. All that it wrote has then been passed on.
-    pub fn finish(self, has_failed: bool) -> Option<Name> {
+    /// If its output could not be, its success becomes a failure, since the pipe has hidden that error from it.
+    pub fn finish(self, ending: &mut Ending) -> Option<Name> {
+        let has_failed = *ending != Ending::Exited(0);
         let tail = match self {
             Self::InFile(start) if has_failed => read_back(start).unwrap_or_default(),
             Self::Unknown | Self::InFile(_) => Vec::new(),
             Self::Relayed(thread, stop) => {
                 drop(stop);
-                thread.join().map(Relay::hand_over).unwrap_or_default()
+                let mut relay = thread.join().ok()?;
+                if let Some(error) = relay.refusal.filter(|_| relay.has_output && !has_failed) {
+                    *ending = Ending::Exited(WRITE_ERROR);
+                    relay.keep(format!("\nweir: cannot write its output: {error}").as_bytes());
+                }
+                relay.hand_over()
             }
         };
         Some(whole_lines(&tail)).filter(|it| !it.is_empty()).map(Name::from)
@@ -95,8 +112,12 @@ impl Relay {
         let bytes = self.pipe.read(&mut piece).unwrap_or(0);
         self.is_open = bytes > 0;
         // The command goes on, though nobody reads this.
-        _ = io::stderr().write_all(&piece[..bytes]);
-        self.tail.extend(&piece[..bytes]);
+        self.refusal = self.refusal.or(write_out(&piece[..bytes]).err());
+        self.keep(&piece[..bytes]);
+    }
+
+    fn keep(&mut self, words: &[u8]) {
+        self.tail.extend(words);
         self.tail.drain(..self.tail.len().saturating_sub(MOST_LAST_WORDS + 1));
     }
 
@@ -111,6 +132,18 @@ impl Relay {
         }
         self.tail
     }
+}
+
+/// Waits for room, though another process has made the stream non-blocking.
+fn write_out(mut bytes: &[u8]) -> Result<(), Errno> {
+    while !bytes.is_empty() {
+        match rustix::io::write(stderr(), bytes) {
+            Ok(written) => bytes = &bytes[written..],
+            Err(Errno::AGAIN) => _ = poll(&mut [PollFd::new(&stderr(), PollFlags::OUT)], None),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 fn read_back(start: u64) -> io::Result<Vec<u8>> {

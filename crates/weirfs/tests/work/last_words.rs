@@ -64,3 +64,47 @@ fn a_task_whose_standard_error_is_a_file_keeps_only_what_was_added_to_it() {
     cluster.shell(0, line).fails();
     assert_eq!(kept(&cluster), ["no flux scale"]);
 }
+
+const SINK: &str = r#"
+    steps.ingest.tasks = 1
+    steps.count = { sink = true, attempts = 1 }
+    files = [{ path = "*.raw", writer = "ingest", readers = ["count"], keep = "until-read" }]"#;
+const COUNT: &str = r#""$WEIR" work --step count --each '*.raw' -- cat {}"#;
+
+#[test]
+fn an_attempt_whose_output_finds_its_disk_full_fails_and_frees_nothing() {
+    let cluster = Cluster::start(WEIR, SINK);
+    cluster.task(0, "ingest", "echo rows > a.raw").succeeds();
+    let worker = cluster.shell(0, &format!("cd /; {COUNT} > /dev/full 2>&1")).wait();
+    assert_eq!(worker.status.code(), Some(1), "{worker}");
+    assert_says(&kept(&cluster)[0], &["cannot write its output: No space left"]);
+    assert_eq!(read(&cluster, 1, "a.raw"), "rows\n");
+}
+
+#[test]
+fn a_worker_goes_on_though_the_disk_of_its_log_is_full() {
+    let cluster = Cluster::start(WEIR, SINK);
+    cluster.task(0, "ingest", "echo rows > a.raw").succeeds();
+    assert_eq!(cluster.shell(0, &format!("cd /; {COUNT} 2> /dev/full")).succeeds(), "rows\n");
+}
+
+/// The pipe is left unread until it is full.
+#[test]
+fn no_output_is_dropped_for_a_pipe_that_does_not_block() {
+    let cluster = Cluster::start(WEIR, SINK);
+    cluster.task(0, "ingest", "seq -f 'row %g' 100000 > a.raw").succeeds();
+    let line = format!(
+        r#"cd /; python3 - {COUNT} <<'END'
+import fcntl, os, select, subprocess, sys, time
+out, into = os.pipe()
+os.set_blocking(into, False)
+fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, 4096)
+worker = subprocess.Popen(sys.argv[1:], stdin=subprocess.DEVNULL, stdout=into, stderr=into)
+while select.select([], [into], [], 0)[1]: time.sleep(0.01)
+time.sleep(0.2)
+os.close(into)
+print(sum(line.startswith("row ") for line in open(out)), worker.wait())
+END"#
+    );
+    assert_eq!(cluster.shell(0, &line).succeeds(), "100000 0\n");
+}
