@@ -247,3 +247,17 @@ Independent testing read three changes to `weir-sim/tests/room.rs`, each made af
 | `a_mapped_file_cannot_be_changed_through_a_descriptor…` accepts `ENODEV` | As strict on safety: a store that succeeds still fails it, and so do changed bytes. **It is wider than it need be,** since it accepts `ENODEV` on any kernel |
 | `a_directorys_lock_is_refused_without…`, `so_is_one…`, and those of `calls locks` and `handles shelf` | As strict, for a weaker feature. Each demands the refusal and the task's failure, and two demand an unchanged counter. Programs whose updates took turns without the library now fail, as the changelog says |
 | `a_task_fails_for_such_a_lock_though_it_uses_no_name` | **Less strict.** It waits until polling has found the lock. Its predecessor demanded `ESTALE` for the second of two holders that update an open file, however quick they were. No test now has two such holders that let go between two looks. Run once by hand, the second still got `ESTALE` |
+
+## The replacements that still lacked a second reader
+
+A tester who had written none of them read each beside its predecessor.
+
+| Test | Verdict |
+|---|---|
+| `weir-sim/tests/room.rs`, as restored in a4c55621 | The workload is the first one again. Its verdict only waits for a fired scan to be read, which cannot hide a gridlock, and the two marked tests allow exactly their seeds |
+| Its control, `without_the_reserve_some_do_not` | **It is less strict, and cannot be restored.** Of 3,000 nights at 70%, three stop with the reserve and two without, and none stops only without. At 80%, eight stop with it and eleven without. So the model no longer shows that the reserve helps, and `scans_that_fit_always_drain` holds for its 500 seeds only |
+| `a_rollback_of_the_clusters_folder_too_undoes_no_commit` | As strict. It passes on the same one answer as before, which it now calls wrong |
+| `a_program_that_closes_its_flag_as_it_fails…`, in Perl | As strict as its draft, and 0.11.0 had no test. It no longer looks for the flag, without which the file could not have committed |
+| The outside check's load of ranks | The change was right, since a task's own `"close"` file is promised to commit at its close. That case was left with no test, and is now `work ranks::the_tasks_own_file_stays_whole…` |
+| `a_task_fails_for_such_a_lock_though_it_uses_no_name` | It was less strict. **Restored** beside it, as `two_such_holders_that_no_look_finds…`, which demands `ESTALE` for the second holder and that never both succeed |
+| `so_does_slurms_however_late…` | Its predecessor's case is **restored** as `a_command_that_alone_is_signalled…`, with the same answer and a plain folder's. The first still holds its last signal back for only 2 s of the 30 |

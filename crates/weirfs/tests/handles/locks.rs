@@ -206,6 +206,28 @@ fn a_task_fails_for_such_a_lock_though_it_uses_no_name() {
     task.exit().fails();
 }
 
+/// Neither uses a name, and each lets go at once. A round in which a look finds a lock all the same is played again.
+#[test]
+fn two_such_holders_that_no_look_finds_lose_no_update_of_a_file_that_they_have_open() {
+    let (cluster, mut rounds) = (start(), 0..);
+    weir_testkit::wait_until("a round in which neither is found", || {
+        let d = format!("d{}", rounds.next().unwrap());
+        make(&cluster, &format!("mkdir {d}; printf 0 > {d}/n.close"));
+        let [mut first, mut second] = [0, 1].map(|node| {
+            let mut task = Python::with(&cluster, node, "add", &["--no-preload"]);
+            task.run(&format!("fd = os.open('{d}/n.close', O_RDWR); d = os.open('{d}', O_RDONLY)"));
+            task.ask("flock(d, LOCK_EX); n = int(os.pread(fd, 9, 0)); flock(d, LOCK_UN); pass");
+            task
+        });
+        let write = "os.pwrite(fd, b'%d' % (n + 1), 0)";
+        first.ask(write);
+        let has_updated = first.exit().status.success();
+        let (answer, ended) = (second.ask(write), second.exit());
+        assert!(!(has_updated && ended.status.success()), "an update is lost: {answer}");
+        has_updated && answer == "ESTALE"
+    });
+}
+
 #[test]
 fn outside_a_task_such_a_lock_is_refused_at_once() {
     let cluster = start();

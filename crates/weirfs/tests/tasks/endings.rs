@@ -108,6 +108,20 @@ fn so_does_slurms_however_late_it_reaches_weir_run() {
     cluster.wait_state(1, "a.out", "failed");
 }
 
+/// As after `scancel --signal=TERM`, which cancels nothing.
+#[test]
+fn a_command_that_alone_is_signalled_and_exits_0_has_succeeded_as_in_a_plain_folder() {
+    use weir_testkit::scripts::{answer, in_plain_folder};
+    let cluster = Cluster::start(WEIR, RULES);
+    let line = r#"trap "exit 0" TERM; echo half > a.out; kill $$; echo whole > a.out"#;
+    let mut command = run(&cluster, 0, "w", &[], line);
+    command.env("SLURM_JOB_ID", "7");
+    cluster.spawn(command).succeeds();
+    let found = answer(cluster.task(1, "r", "cat a.out"));
+    let plain = in_plain_folder(&cluster, &format!("bash -c '{line}' && cat a.out"));
+    weir_testkit::shared_limit("cancelled-job-saves-half-results", [&*found, &plain], "half");
+}
+
 #[test]
 fn a_success_frees_its_input_only_once_its_output_commits() {
     let cluster = Cluster::start(WEIR, RULES);

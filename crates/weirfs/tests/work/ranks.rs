@@ -68,6 +68,17 @@ fn one_that_fails_fails_all_though_the_command_ignores_it() {
 }
 
 #[test]
+fn the_tasks_own_file_stays_whole_if_its_close_has_committed_it() {
+    let cluster = Cluster::start(WEIR, PLANES);
+    let task = head(&cluster, "echo own > 0.plane; await go; rank 1 'echo 1 > 1.plane; exit 3'");
+    cluster.wait_state(2, "0.plane", "committed");
+    release(&cluster, "go");
+    task.fails();
+    cluster.wait_state(2, "1.plane", "failed");
+    assert_eq!(read(&cluster, 2, "0.plane"), "own\n");
+}
+
+#[test]
 fn a_task_that_fails_publishes_none_of_them() {
     let cluster = Cluster::start(WEIR, PLANES);
     head(&cluster, "rank 1 'echo 1 > 1.plane'; exit 1").fails();
