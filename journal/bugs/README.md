@@ -928,6 +928,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [comeback-forgets-its-stores](comeback-forgets-its-stores.md) | A task that went on after a crash forgot its stores |  |
 | [shared-cache-gets-ebusy](shared-cache-gets-ebusy.md) | Jobs that share a compile cache get `EBUSY` |  |
 | [salvage-into-a-pipe-that-pauses](salvage-into-a-pipe-that-pauses.md) | `weir salvage FILE -` fails when its pipe pauses |  |
+| [relayed-output-is-lost-on-a-full-disk](relayed-output-is-lost-on-a-full-disk.md) | A worker's output was lost on a full disk, and its input freed |  |
+| [table-of-scans-misjudges-a-scan](table-of-scans-misjudges-a-scan.md) | The table of scans called a scan whole or done that was not |  |
 | [retry-that-moves-its-failed-file-fires-the-scan](retry-that-moves-its-failed-file-fires-the-scan.md) | A retry after its step's end fired the scan without its file |  |
 | [ranks-commit-a-third-of-a-cube](ranks-commit-a-third-of-a-cube.md) **(open)** | One rank of three commits its third of a cube |  |
 | [lost-tasks-rm-deletes-its-retrys-result](lost-tasks-rm-deletes-its-retrys-result.md) | A lost task's `rm` deleted its retry's result |  |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, DirId, DirInfo, Incarnation, Mark, Name, NodeId};
+use crate::{Attempt, DirId, DirInfo, Entry, Incarnation, Mark, Name, NodeId};
 
 /// How many of the latest scans set the usual pace. Every [summary](ScanQuery::Summary) has them.
 pub const RECENT_SCANS: usize = 32;
@@ -59,6 +59,14 @@ pub struct FailedReader {
     pub cause: String,
 }
 
+/// How far a reader step is with a directory. A task that is no part counts as the only one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finished {
+    pub step: Arc<str>,
+    pub parts: u32,
+    pub of: u32,
+}
+
 /// What a node's tasks have done with a directory since it last said.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Readers {
@@ -68,6 +76,8 @@ pub struct Readers {
     pub failed: Vec<FailedReader>,
     /// The first few that have succeeded and may repeat one that failed.
     pub retries: Vec<Attempt>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub finished: Vec<Finished>,
 }
 
 /// One row of the table of scans.
@@ -82,7 +92,7 @@ pub struct Scan {
     /// Whether its rule names readers, so that a result is to come.
     pub has_readers: bool,
     pub is_short: bool,
-    /// How many members were themselves incomplete.
+    /// How many members are themselves incomplete or cut short, or were when they went.
     pub marked: u64,
     /// The latest [`Passage::from_ns`] of its members, or 0.
     pub input_ns: i64,
@@ -94,6 +104,9 @@ pub struct Scan {
     pub readers: Vec<Incarnation>,
     /// The first few whose retry has not succeeded.
     pub failed: Vec<FailedReader>,
+    /// One for each step that has made a result.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub finished: Vec<Finished>,
 }
 
 /// A [`Scan`], with what its directory says now.
@@ -162,6 +175,22 @@ impl Passage {
     }
 }
 
+impl Finished {
+    pub fn is_all(&self) -> bool {
+        self.parts >= self.of
+    }
+
+    pub fn add_to(self, all: &mut Vec<Self>) {
+        match all.iter_mut().find(|it| it.step == self.step) {
+            Some(it) => (it.parts, it.of) = (it.parts.saturating_add(self.parts), self.of),
+            None => {
+                all.reserve_exact(1);
+                all.push(self);
+            }
+        }
+    }
+}
+
 impl Scan {
     /// Whether what is made from it lacks inputs.
     pub fn is_incomplete(&self) -> bool {
@@ -174,6 +203,15 @@ impl Scan {
             && (self.result.is_some() || !self.has_readers || self.fired_ns == Some(0))
             && self.readers.is_empty()
             && self.failed.is_empty()
+            && self.finished.iter().all(Finished::is_all)
+    }
+}
+
+impl Entry {
+    /// Whether it is a member that has committed with less than it should have.
+    pub fn is_marked(&self) -> bool {
+        let member = self.member().filter(|it| it.state.sum().is_some() && !self.is_left_out());
+        member.is_some_and(|it| it.rare.incomplete.is_some() || it.is_cut_short())
     }
 }
 

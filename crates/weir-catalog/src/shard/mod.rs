@@ -551,6 +551,9 @@ impl Shard {
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
+        if judged.is_member {
+            self.scans.follow_member(id, old.as_ref(), entry.as_deref());
+        }
         if judged.is_member
             && self.following.is(Since::FailuresOutlastFiles)
             && dir.info.short.is_none()
@@ -672,7 +675,12 @@ impl Shard {
         let rule = rule.and_then(|it| {
             if it.is_store { self.rules.pipeline.scan_rule(&info.path) } else { Some(it) }
         });
-        self.scans.follow((id, info), rule, had_fired, output.at_ns);
+        let marked = || {
+            let marked = dir.entries.iter().filter(|it| it.1.is_marked());
+            let counts = |name: &Name, rule| self.rules.pipeline.counts(rule, &info.path, name);
+            marked.filter(|it| rule.is_some_and(|rule| counts(&it.0, rule))).count()
+        };
+        self.scans.follow((id, info), rule, had_fired, output.at_ns, marked);
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;
         output.changes.push((Topic::Dir(id), Change::Info(info.clone().into())));

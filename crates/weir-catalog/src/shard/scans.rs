@@ -10,8 +10,8 @@ use weir_rules::{DirCommit, DirRule};
 
 use super::{NAMED_IN_STATS, Shard};
 use crate::{
-    DirId, DirInfo, GenId, Incarnation, Last, Passage, RECENT_SCANS, Readers, Scan, ScanCounts,
-    ScanPage, ScanQuery, ScanRow,
+    DirId, DirInfo, Entry, GenId, Incarnation, Last, Passage, RECENT_SCANS, Readers, Scan,
+    ScanCounts, ScanPage, ScanQuery, ScanRow, State,
 };
 
 /// How many that have fired a shard remembers. Of an older one, its directory still tells the members.
@@ -34,12 +34,14 @@ impl Scans {
     }
 
     /// Comes after each change of a directory. `had_fired` is false if its count has only now been met.
+    /// `marked` counts its members that [are marked](Entry::is_marked), for a row that is new.
     pub fn follow(
         &mut self,
         (id, info): (DirId, &DirInfo),
         rule: Option<&DirRule>,
         had_fired: bool,
         at_ns: i64,
+        marked: impl FnOnce() -> usize,
     ) {
         let Some(rule) = rule else { return self.leave(id) };
         if !had_fired && self.rows.get(&id).is_some_and(|row| row.fired_ns.is_some()) {
@@ -52,7 +54,8 @@ impl Scans {
             }
         }
         if !had_fired && info.is_begun() {
-            self.rows.entry(id).or_default();
+            let new = || Scan { marked: marked() as u64, ..Scan::default() }.into();
+            self.rows.entry(id).or_insert_with(new);
         }
         let Some(row) = self.rows.get_mut(&id) else { return };
         row.path = info.path.clone();
@@ -62,6 +65,18 @@ impl Scans {
             if self.fired.len() > MOST_FIRED {
                 self.fired.pop_front().and_then(|oldest| self.rows.remove(&oldest));
             }
+        }
+    }
+
+    /// Comes with each change of a member's entry. A mark outlasts its member once that is freed or has been read.
+    pub fn follow_member(&mut self, id: DirId, old: Option<&Entry>, new: Option<&Entry>) {
+        let [was, is] = [old, new].map(|entry| entry.is_some_and(Entry::is_marked));
+        let Some(row) = (was != is).then(|| self.rows.get_mut(&id)).flatten() else { return };
+        match new.and_then(Entry::member).map(|it| &it.state) {
+            _ if is => row.marked += 1,
+            Some(State::Freed(_)) => {}
+            None if row.fired_ns.is_some() => {}
+            _ => row.marked = row.marked.saturating_sub(1),
         }
     }
 
@@ -75,13 +90,16 @@ impl Scans {
     }
 }
 
-/// Adds what its directory says.
+/// Adds what its directory says. A store is its own one member.
 fn describe(scan: Scan, info: &DirInfo, rule: &DirRule) -> Scan {
     let count = if let DirCommit::Files { count, .. } = rule.commit { Some(count) } else { None };
+    let store = info.head();
+    let members = info.short.as_ref().map_or(info.tally.committed, |short| short.members);
     Scan {
         path: info.path.clone(),
-        members: info.short.as_ref().map_or(info.tally.committed, |short| short.members),
-        wanted: info.expected_files.or(count),
+        members: store.map_or(members, |_| info.fired.into()),
+        wanted: store.map(|_| 1).or(info.expected_files).or(count),
+        marked: store.map_or(scan.marked, |it| it.incomplete.is_some().into()),
         has_readers: !rule.readers.is_empty(),
         is_short: info.short.is_some(),
         fired_ns: info.fired.then_some(0),
@@ -107,8 +125,7 @@ impl Shard {
 
     /// Comes after a commit, and before the firing that it may bring.
     pub(super) fn note_passage(&mut self, id: GenId, second: Incarnation, passage: Passage) {
-        let Some((dir, name, entry)) = self.place(id) else { return };
-        let is_marked = entry.record(id).is_some_and(|it| it.rare.incomplete.is_some());
+        let Some((dir, name, _)) = self.place(id) else { return };
         let (dir, name) = match self.store_around(dir).map(|top| (top, self.store_entry(top))) {
             Some((_, Some((parent, name, _)))) if self.is_scan(parent) => (parent, name),
             Some((top, _)) => (top, name),
@@ -116,7 +133,6 @@ impl Shard {
         };
         let Some(row) = self.filling_scan(dir) else { return };
         row.input_ns = row.input_ns.max(passage.from_ns);
-        row.marked += u64::from(is_marked && row.last.as_ref().is_none_or(|it| it.name != name));
         row.last = Some(Last { name, node: id.home.node(), second: Some(second.node()), passage });
     }
 
@@ -134,6 +150,7 @@ impl Shard {
         }
         row.failed.retain(|it| !news.retries.iter().any(|&retry| it.attempt.precedes(retry)));
         row.failed.truncate(MOST_FAILED_READERS);
+        news.finished.into_iter().for_each(|it| it.add_to(&mut row.finished));
         let results = row.result.take().into_iter().chain(news.result);
         row.result = results.max_by_key(|it| it.passage.end_ns());
         self.scans.rows.insert(id, row);
@@ -209,7 +226,7 @@ mod tests {
             let id = DirId { serial: nth, ..DirId::ROOT };
             let (path, tally) = (nth.to_string(), Tally { committed: 1, ..Tally::default() });
             let info = DirInfo { path: path[..].into(), fired: true, tally, ..DirInfo::default() };
-            shard.scans.follow((id, &info), pipeline.dir_rule(&info.path), false, nth as i64);
+            shard.scans.follow((id, &info), pipeline.dir_rule(&info.path), false, nth as i64, || 0);
             (nth % 2 == 0).then(|| shard.scans.leave(id));
         }
         assert_eq!(shard.scans.heap_bytes(), 1 << 20);

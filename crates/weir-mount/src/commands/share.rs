@@ -46,7 +46,7 @@ pub(super) async fn obtain(task: &Parts, turn: &OnceLock<Turn>) -> Result<(), Re
         fs.growing_files.mark_task(state, mark).await;
     }
     state.work().inspect(|work| *work.opened.lock() = Some((share.version, false)));
-    run.timing.listed(share.dir);
+    run.timing.shares(share.dir, share.part.count.into());
     run.gatherer.is_given(share.dir, &share.names);
     run.share.get_or_init(|| share);
     Ok(())

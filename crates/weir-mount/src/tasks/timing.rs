@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, DirId, Entry, FailedReader, Kind, Last, Name, Passage, Readers, Request, ShardOp,
-    Stage,
+    Attempt, DirId, Entry, FailedReader, Finished, Kind, Last, Name, Passage, Readers, Request,
+    ShardOp, Stage,
 };
 use weir_fs::Awaited;
 use weir_node::awaiting::Place;
@@ -48,6 +48,8 @@ struct Notes {
     scans: BTreeMap<DirId, i64>,
     /// Whether it has made a result since it came to them.
     has_result: bool,
+    /// The directory that it is a part of, and how many parts that has.
+    split: Option<(DirId, u32)>,
 }
 
 struct Waited {
@@ -133,6 +135,12 @@ impl Timing {
             notes.scans.insert(dir, wall_ns());
             self.news.change(&self.node, dir, |it| it.at_work += 1);
         }
+    }
+
+    /// It has been given its members, as one of `parts`.
+    pub fn shares(&self, dir: DirId, parts: u32) {
+        self.listed(dir);
+        self.notes.lock().split = Some((dir, parts));
     }
 
     /// It has begun to read the store at `top`.
@@ -226,8 +234,10 @@ impl Timing {
         let mut notes = self.notes.lock();
         let (scans, was_at_work) =
             (notes.scans.clone(), !std::mem::replace(&mut notes.has_result, true));
+        let split = notes.split;
         drop(notes);
         for (dir, from_ns) in scans {
+            let of = split.filter(|it| it.0 == dir).map_or(1, |it| it.1);
             let result = closed_ns.map(|closed_ns| {
                 let mut passage = self.share_out(from_ns, closed_ns);
                 passage.reach(Stage::Copy, wall_ns());
@@ -236,6 +246,10 @@ impl Timing {
             self.news.change(&self.node, dir, |pending| {
                 pending.at_work -= u32::from(was_at_work);
                 pending.news.result = result.or(pending.news.result.take());
+                if was_at_work && closed_ns.is_some() {
+                    let step = self.step.clone();
+                    Finished { step, parts: 1, of }.add_to(&mut pending.news.finished);
+                }
                 add(&mut pending.news);
             });
         }

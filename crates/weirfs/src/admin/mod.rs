@@ -280,6 +280,9 @@ pub struct Overview {
     /// The summary of each shard that answered.
     #[serde(default)]
     pub scans: Vec<weir_core::ScanPage>,
+    /// When each step was last reset.
+    #[serde(default)]
+    pub reset_ns: BTreeMap<String, i64>,
 }
 
 /// What stands at a path.

@@ -337,6 +337,7 @@ mod tests {
                 rules_date: None,
                 slow: Default::default(),
                 scans: Vec::new(),
+                reset_ns: Default::default(),
                 members: BTreeMap::new(),
                 replicas: BTreeMap::new(),
                 rules: Default::default(),

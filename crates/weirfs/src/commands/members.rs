@@ -386,6 +386,7 @@ mod tests {
                 rules_date: None,
                 slow: Default::default(),
                 scans: Vec::new(),
+                reset_ns: Default::default(),
                 members,
                 replicas,
                 rules,

@@ -170,6 +170,9 @@ impl Server {
             is_root_settled: matches!(root, Some(Outcome::Settled(true))),
             shards,
             scans: scans.into_iter().flatten().collect(),
+            reset_ns: (roster.rules.pipeline.step_names().into_iter())
+                .filter_map(|step| Some((step.into(), roster.dusk(Some(step))?.at_ns)))
+                .collect(),
         })
     }
 }

@@ -236,3 +236,74 @@ fn a_store_is_a_member_of_its_scan_or_else_a_scan_and_shows_its_failure() {
     let chain = ["cal/2 has not fired", "cal/2/a.ms is a store that failed", "| no solution"];
     crate::why::why(&cluster, "images/2", &chain);
 }
+
+#[test]
+fn a_scan_is_short_by_its_members_alone_and_why_follows_them() {
+    let rules = RULES.replace(r#"matching = "*""#, r#"matching = "?""#);
+    let cluster = Cluster::start(WEIR, &rules);
+    let cut_short = |step, path| {
+        cluster.task(0, step, &format!("exec > {path}; echo; sync {path}; exit 1")).fails();
+        cluster.weir(&["accept", path]).succeeds();
+    };
+    let cal = |line: &str| drop(cluster.task(0, "cal", line).succeeds());
+    cal("mkdir -p images raw/1 cal/{accepted,made,noted,redone,removed}");
+    cut_short("ingest", "raw/1/a");
+    cut_short("cal", "cal/accepted/a");
+    cal("cat raw/1/a | tee cal/{made/a,noted/note,redone/a,removed/a}");
+    cal("rm cal/removed/a; echo | tee cal/{noted,redone,removed}/a");
+    cal("echo | tee cal/{accepted,made,noted,redone,removed}/b");
+    crate::why::why(&cluster, "cal/made", &["incomplete members: a", "raw/1/a"]);
+    for scan in ["accepted", "made", "noted", "redone", "removed"] {
+        let is_short = ["accepted", "made"].contains(&scan);
+        assert_eq!(row(&cluster, &format!("cal/{scan}"), "fired")["short"], is_short, "{scan}");
+    }
+    // To clear up after its image changes nothing, as it would before that.
+    image(&cluster, "made");
+    cal("rm cal/{made,noted}/a");
+    assert_eq!(row(&cluster, "cal/made", "done")["short"], true);
+    row(&cluster, "cal/noted", "failed");
+    cal("echo whole > cal/accepted/a");
+    assert_eq!(row(&cluster, "cal/accepted", "fired")["short"], false);
+}
+
+/// Waits until its readers' news has come, which `--late=0` makes the table tell.
+#[track_caller]
+fn still_reading(cluster: &Cluster, cause: &str) {
+    wait_until(cause, || {
+        let row = &rows(cluster, &["--late=0"])[0];
+        row["state"] == "reading" && row["cause"].as_str().is_some_and(|it| it.ends_with(cause))
+    });
+}
+
+#[test]
+fn a_scan_is_not_done_while_a_part_is_left_nor_after_its_failure_and_a_reset() {
+    let cluster = Cluster::start(WEIR, &format!("steps.image.attempts = 1\n{RULES}"));
+    ingest(&cluster, "1");
+    ["1/a", "1/b"].into_iter().for_each(|chunk| calibrate(&cluster, 0, chunk));
+    let first = cluster.scratch().join("first");
+    let work = ["work", "--step=image", "--each=cal/*", "--parts=2", "--slots=1", "--", "sh", "-c"];
+    let line = r#"if mkdir "$0"; then echo > "$1"; else
+        while [ -d "$0" ]; do sleep 0.02; done; echo no flux >&2; exit 3; fi"#;
+    let more = [line, first.to_str().unwrap(), "{mount}/images/{part}", "{files}"];
+    let worker = cluster.spawn_weir(&[&work[..], &more].concat());
+    still_reading(&cluster, "1 of the 2 parts of image are known to have finished");
+    std::fs::remove_dir(first).unwrap();
+    cluster.weir(&["finish", "cal"]).succeeds();
+    worker.wait().fails();
+    row(&cluster, "cal/1", "failed");
+    crate::why::why(&cluster, "cal/1", &["| no flux", "weir retries"]);
+    cluster.weir(&["reset"]).succeeds();
+    assert_eq!(rows(&cluster, &[])[0]["state"], "failed");
+}
+
+#[test]
+fn a_scan_is_not_done_until_each_listed_step_that_runs_tonight_has_read_it() {
+    let cluster = Cluster::start(WEIR, &RULES.replace(r#"["image"]"#, r#"["image", "check"]"#));
+    ingest(&cluster, "1");
+    ["1/a", "1/b"].into_iter().for_each(|chunk| calibrate(&cluster, 0, chunk));
+    let imager = started(&cluster, 2, "image", "echo started; read -r; cat cal/1/* > images/1");
+    cluster.task(1, "check", "cat cal/1/*").succeeds();
+    still_reading(&cluster, "step image has yet to finish with it");
+    finish(imager);
+    row(&cluster, "cal/1", "done");
+}

@@ -1,5 +1,6 @@
 //! The table of scans: a row for each ruled directory, judged here for every command and for the metrics.
 
+mod reading;
 mod row;
 mod unfired;
 
@@ -13,6 +14,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 use weir_core::{Name, RECENT_SCANS, Scan, ScanCounts, ScanRow};
 
+pub use self::reading::Reading;
 pub use self::row::{Leg, Row, State, seconds, stage_words};
 pub use self::unfired::Unfired;
 use super::{Ask, Client, NoQuorum, Overview, next_frame};

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use weir_core::{Last, Scan, ScanRow, Stage};
 
-use super::{Limits, Unfired};
+use super::{Limits, Reading, Unfired};
 use crate::admin::Overview;
 use crate::text;
 
@@ -42,6 +42,7 @@ pub enum State {
     Stuck,
     /// No reader has come to it yet.
     Fired,
+    /// Readers are at work, or some have finished and others are still to come.
     Reading,
     Done,
     /// It is a store that has failed, or a member has since it fired, or a reader has, and no retry has succeeded.
@@ -156,13 +157,22 @@ impl Row {
         match (self.state, &self.last_result) {
             (State::Done, Some(last)) => {
                 let idle = last.from - self.fired_at.unwrap_or(last.from);
-                let idle =
-                    (idle >= 0.05).then(|| format!(", from {} after the firing", seconds(idle)));
-                format!("its last reader was {last}{}", idle.unwrap_or_default())
+                match idle > last.total() {
+                    true => format!(
+                        "its last reader, {} on {}, came {} after the firing",
+                        text::safe(&last.name),
+                        last.node,
+                        seconds(idle)
+                    ),
+                    false => format!("its last reader was {last}"),
+                }
             }
             (State::Reading, _) => {
-                let nodes = scan.readers.iter().map(|it| overview.name_of(it.node()));
-                format!("{lasted} after the firing, it is still read on {}", text::some_of(nodes))
+                let readers = Reading { scan, overview };
+                let nodes = Some(text::some_of(readers.nodes())).filter(|it| !it.is_empty());
+                let nodes = nodes.map(|it| format!("it is still read on {it}"));
+                let left = nodes.into_iter().chain(readers.still_to_come()).join(", and ");
+                format!("{lasted} after the firing, {left}")
             }
             _ => format!("no reader has come in the {lasted} since the firing"),
         }
@@ -217,33 +227,26 @@ fn state(row: &ScanRow, overview: &Overview, now_ns: i64) -> (State, Option<Stri
             None => (State::Filling, None),
         };
     }
-    if let Some(info) = &row.info {
-        let failed = text::count(info.tally.failed, "member");
-        let gone = info.has_lost_members().then(|| "it has lost members since it fired".into());
-        return (State::Failed, gone.or(Some(format!("{failed} failed since it fired"))));
-    }
-    // The root group knows of retries that are run under other names, and of write-offs.
-    let has_failure = |step: &str| {
-        overview.steps.as_ref().is_none_or(|all| all.get(step).is_some_and(|it| it.failed > 0))
-    };
-    let (live, lost): (Vec<_>, Vec<_>) = scan.readers.iter().partition(|&&it| overview.is_live(it));
-    let steps = overview.rules.pipeline.dir_rule(&scan.path).into_iter().flat_map(|it| &it.readers);
-    let lost = lost.first().filter(|_| steps.into_iter().any(|step| has_failure(step)));
-    let failed = scan.failed.iter().find(|it| has_failure(&it.step));
-    let failed = failed.map(|it| {
-        let (step, node) = (text::safe(&*it.step), overview.name_of(it.node));
-        let cause = text::printable(&it.cause);
-        format!("task {} of {step} failed on {node}: {cause}", it.attempt.number)
-    });
-    let lost = lost.map(|it: &&weir_core::Incarnation| {
-        format!("a reader was lost with {}", overview.name_of(it.node()))
-    });
-    match failed.or(lost) {
-        _ if !live.is_empty() => (State::Reading, None),
+    let readers = Reading { scan, overview };
+    let (state, cause) = match readers.failure() {
+        _ if readers.nodes().next().is_some() => (State::Reading, None),
         Some(cause) => (State::Failed, Some(cause)),
-        None if scan.result.is_some() || !scan.has_readers => (State::Done, None),
-        None => (State::Fired, None),
-    }
+        None if !scan.has_readers => (State::Done, None),
+        None if scan.result.is_none() => (State::Fired, None),
+        None if readers.still_to_come().is_some() => (State::Reading, None),
+        None => (State::Done, None),
+    };
+    let flaw = match &row.info {
+        Some(info) if info.tally.failed > 0 => {
+            format!("{} failed since it fired", text::count(info.tally.failed, "member"))
+        }
+        // Members may be cleared away once the result is made.
+        Some(_) if state != State::Done || scan.result.is_none() => {
+            "it has lost members since it fired".into()
+        }
+        _ => return (state, cause),
+    };
+    (State::Failed, Some(flaw))
 }
 
 impl Leg {

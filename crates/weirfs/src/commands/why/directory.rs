@@ -10,7 +10,7 @@ use crate::admin::Listed;
 use crate::{paths, text};
 
 impl Case<'_> {
-    /// Follows the members that it has fired without, and those that have failed since.
+    /// Follows the members that it has fired without, those that have failed since, and those that are incomplete.
     fn flaws_of_fired(&mut self, info: &DirInfo, rule: &DirRule, entries: &[Listed]) {
         self.members(rule, entries);
         if let Some(writer) =
@@ -24,6 +24,14 @@ impl Case<'_> {
             let sources =
                 sources.filter(|&it| it != writer && weir_node::may_feed(pipeline, it, writer));
             sources.for_each(|step| self.failures_of(step));
+        }
+        let pipeline = &self.overview.rules.pipeline;
+        let marked = entries.iter().filter(|it| it.entry.is_marked());
+        let marked = marked.map(|it| &it.name).filter(|it| pipeline.counts(rule, &self.path, it));
+        let marked = Vec::from_iter(marked);
+        if let Some(first) = marked.first() {
+            self.leads.push(self.path.join(first));
+            self.say(format!("it has incomplete members: {}", text::some_of(marked)));
         }
     }
 

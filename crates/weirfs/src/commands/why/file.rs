@@ -1,6 +1,6 @@
 //! Why a file is as it is.
 
-use weir_core::{Author, Failure, File, Generation, Kind, Mark, Progress, State};
+use weir_core::{Author, Failure, File, Generation, Kind, Mark, Name, Progress, State};
 use weir_rules::{FileCommit, FileRule, Keep};
 
 use super::{Case, FEW};
@@ -35,6 +35,10 @@ impl Case<'_> {
             self.say("it is left out: its directory has fired short without it");
         }
         self.lack(file.current.rare.incomplete.as_ref());
+        if let Some(top) = self.overview.rules.pipeline.store_top(&self.path).map(Name::from) {
+            self.lines.insert(1, format!("it is in the store {top}, and commits with that"));
+            return self.leads.push(top);
+        }
         let rule = rule
             .map_or("no rule matches it: it commits on close and is not streamed".into(), |rule| {
                 format!("rule {rule}")

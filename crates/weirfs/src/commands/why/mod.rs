@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use weir_core::{FailedTask, Name, Standing, StepState};
 use weir_net::NodeSpec;
 
-use crate::admin::scans::{Row, State};
+use crate::admin::scans::{Reading, Row, State};
 use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait, Wanted};
 use crate::commands::{retries, status};
 use crate::{paths, text};
@@ -266,6 +266,13 @@ impl Case<'_> {
         };
         if let Some(row) = table.rows.iter().find(|row| row.path == path && is_news(row)) {
             self.say(format!("{}: {}", row.words(), row.cause.as_deref().unwrap_or_default()));
+        }
+        let overview = self.overview;
+        let mut scans = overview.scans.iter().flat_map(|page| &page.rows).map(|row| &row.scan);
+        if let Some(scan) = scans.find(|it| it.path == self.path && it.fired_ns.is_some()) {
+            Reading { scan, overview }
+                .failed()
+                .for_each(|it| _ = self.failure_of(Some(it.attempt)));
         }
     }
 
