@@ -41,11 +41,13 @@ A model replayed that run's 300 paces, dealt by those of the 20 s before each sc
 
 **We had guessed that every match should follow the pace.** That fills the quick machines' slots, and a heavy match that comes late then finds room only on a slow one. For the same reason a worker that follows streams needs slots for two scans.
 
-A night's first scan is dealt by count, since nothing is known of it. So is a step whose names never repeat.
+Nothing is known of a night's first scan, or of a step whose names never repeat. So that a slow machine is less likely to draw a busy band there, one below three quarters of the full pace gets fewer matches in proportion.
 
 ## Second copies
 
 A writer sends the second copy of a part's member to a node on which a part will run. It now leaves out those below three quarters of the middle pace. A slow machine then holds only what it wrote, and each of those members has a quick holder to go to.
+
+**That first made parts slower.** No part may be empty, and in a model of a full scan five slow nodes gave all their members away and then had to fetch 62 MB each. A slow node now takes its smallest member first.
 
 ## A part's slot
 

@@ -3,7 +3,7 @@
 //! Only the outcome is logged, so a release may change all of this. journal/parts.md has the reasons.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Seat, Weight};
 use crate::NodeId;
@@ -18,6 +18,11 @@ const SLACK_PERCENT: u64 = 20;
 
 /// How often each member is then offered to its other holders.
 const ROUNDS: usize = 2;
+/// A node is slow below this share of the best pace.
+const SLOW_PERCENT: u64 = 75;
+
+/// With its place among the members.
+type Member<'m> = (usize, &'m Weight);
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -43,9 +48,11 @@ pub fn choose(members: &[Weight], seats: &[Seat]) -> Vec<u16> {
     let mut longest = (all_bytes / all_pace.max(1)).saturating_mul(Seat::FULL_PACE.into());
     let mut largest_first = Vec::from_iter(members.iter().enumerate());
     largest_first.sort_by_key(|(_, member)| Reverse(member.bytes));
-    let (mut chosen, mut empty) = (vec![0; members.len()], seats.len());
-    for (nth, (index, member)) in largest_first.iter().copied().enumerate() {
-        let must_fill = members.len() - nth <= empty;
+    let mut chosen = vec![0; members.len()];
+    let left = parts.serve_slow_ones(&largest_first, &mut chosen);
+    let mut empty = seats.len() - (members.len() - left.len());
+    for (nth, (index, member)) in left.iter().copied().enumerate() {
+        let must_fill = left.len() - nth <= empty;
         let quickest_at = |node| parts.idlest(node).map(|part| (parts.with(part, member), part));
         let may_take = |(_, part): &(Load, u16)| !must_fill || parts.is_empty(*part);
         let near = member.holders.iter().filter_map(|&node| quickest_at(Some(node)));
@@ -76,6 +83,35 @@ impl Weight {
 impl Parts<'_> {
     fn is_empty(&self, part: u16) -> bool {
         self.loads[usize::from(part)].time == 0
+    }
+
+    /// A slow node's members would all go to their other holders, and it would then have to fetch one so as not to
+    /// be empty. So it first takes its smallest, unless a fetch is quicker. Gives the members that are left.
+    fn serve_slow_ones<'m>(
+        &mut self,
+        largest_first: &[Member<'m>],
+        chosen: &mut [u16],
+    ) -> Vec<Member<'m>> {
+        let best = self.seats.iter().map(|seat| u64::from(seat.pace)).max().unwrap_or(0);
+        let is_slow = |seat: &Seat| u64::from(seat.pace) * 100 < best * SLOW_PERCENT;
+        let seats = (0..).zip(self.seats).filter(|(_, seat)| is_slow(seat));
+        let mut unserved = BTreeMap::from_iter(seats.map(|(part, seat)| (seat.node, part)));
+        let (mut left, smallest) = (Vec::new(), largest_first.last().map(|it| it.1));
+        for &(index, member) in largest_first.iter().rev() {
+            let part = member.holders.iter().find_map(|node| unserved.remove(node));
+            let is_best = |&part: &u16| {
+                smallest.is_some_and(|it| self.with(part, member).time <= self.with(part, it).time)
+            };
+            match part.filter(is_best) {
+                Some(part) => {
+                    self.set(part, self.with(part, member));
+                    chosen[index] = part;
+                }
+                None => left.push((index, member)),
+            }
+        }
+        left.reverse();
+        left
     }
 
     fn idlest(&self, node: Option<NodeId>) -> Option<u16> {
@@ -165,6 +201,24 @@ mod tests {
             let (shares, far_bytes) = shares(&full_scan(seed), &seats(0..300));
             assert_eq!(far_bytes, 0, "seed {seed}");
             assert!(shares.iter().all(|&bytes| (1..2200 * MB).contains(&bytes)), "seed {seed}");
+        }
+    }
+
+    /// One node in eight is slow. It has written one to three usual chunks, and keeps no second copy.
+    #[test]
+    fn a_slow_node_reads_a_member_that_it_has_and_not_one_from_afar() {
+        let mut seats = seats(0..300);
+        seats[264..].iter_mut().for_each(|seat| seat.pace = 30);
+        for seed in 0..20 {
+            let mut members = full_scan(seed);
+            let holders = members.iter_mut().flat_map(|member| &mut member.holders);
+            holders.for_each(|node| node.0 %= 264);
+            let slow = (264..300).flat_map(|node| vec![NodeId(node); 1 + usize::from(node % 3)]);
+            let usual = members.iter_mut().filter(|member| member.bytes < 200 * MB);
+            usual.zip(slow).for_each(|(member, node)| member.holders[0] = node);
+            let (shares, far_bytes) = shares(&members, &seats);
+            assert_eq!(far_bytes, 0, "seed {seed}");
+            assert!(shares[264..].iter().all(|&bytes| bytes < 600 * MB), "seed {seed}");
         }
     }
 

@@ -7,6 +7,10 @@ use super::load::{Load, Loads, Share, Slow};
 use super::queue::{Match, Queue};
 use crate::{Condition, Slowness, TaskId, WorkerId};
 
+/// Below this pace, a worker gets fewer matches. Above it that gains little, and would fill the slots of the
+/// quickest machines before a heavy match has come.
+const FAIR_PACE: u8 = 75;
+
 impl Queue {
     /// Follows a worker's coming or going, or the reading of a snapshot.
     pub fn recount(&mut self, id: WorkerId) {
@@ -130,6 +134,7 @@ fn choose(
             if heft == 0 { 0 } else { ((heft + beside) << 16) / u64::from(load.pace.max(1)) };
         let busy =
             ((u64::from(load.held + load.parked) + beside) << 16) / u64::from(load.slots.max(1));
+        let busy = busy * u64::from(FAIR_PACE) / u64::from(load.pace.clamp(1, FAIR_PACE));
         // It will be free again by the time that a directory fires, so a part goes where it is meant to.
         let is_meant = !is_far && found.seen.condition == Condition::Unfired;
         (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, time, busy)
