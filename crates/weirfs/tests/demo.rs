@@ -88,6 +88,19 @@ fn the_staged_benchmark_gives_its_figures_under_fixed_names() {
     assert_nothing_left(&sandbox);
 }
 
+#[test]
+fn pairs_run_in_python_with_threads_with_and_without_a_declaration() {
+    let line = "bench pairs --json --python --threaded --pairs=2 --size=2MB --calls=5000 --run-ms=1 \
+        --repeats=1 --systems=weir,weir-declared,staged";
+    let (sandbox, bench) = start(&Vec::from_iter(line.split_whitespace()));
+    let report: serde_json::Value = serde_json::from_str(&bench.succeeds()).unwrap();
+    let table = report.as_object().unwrap().values().next().unwrap();
+    for system in ["weir", "weir_declared", "staged"] {
+        assert!(table[system]["gb_per_s"].as_f64() > Some(0.0), "{system} in {report:#}");
+    }
+    assert_nothing_left(&sandbox);
+}
+
 mod as_root {
     use serde_json::{Value, json};
 

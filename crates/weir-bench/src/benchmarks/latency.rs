@@ -66,6 +66,7 @@ fn closes(args: &Args, system: System, site: &Site) -> Result<(Delays, f64)> {
         pace_bytes_per_s: 0,
         bulk: true,
         threaded: false,
+        python: false,
     };
     let capacity = flat_out.run_for(Duration::from_millis(500), 1, system, site)?.gb_per_s();
     let pace_bytes_per_s = (capacity * 1e9 / 2.0) as u64 / u64::from(PAIRS);

@@ -148,6 +148,7 @@ fn only_read(site: &Site, bytes: u64, read_gb_per_s: f64) -> Result<(f64, f64)> 
         pace_bytes_per_s: 0,
         bulk: true,
         threaded: false,
+        python: false,
     };
     let pace = format!("--read-pace={}", (read_gb_per_s * 1e9) as u64 / u64::from(pairs));
     let reader = Program::reader("read", pairs).with(["--delete".into(), pace]);

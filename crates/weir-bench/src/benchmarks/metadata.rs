@@ -30,6 +30,7 @@ pub fn small_files(args: &SmallFilesArgs, lab: &Lab) -> Result<Table> {
         pace_bytes_per_s: 0,
         bulk: false,
         threaded: false,
+        python: false,
     };
     for system in [System::Weir, System::WeirMount, System::Moosefs] {
         system.attempt(lab, &mut table, |table| {

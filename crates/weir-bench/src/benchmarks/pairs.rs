@@ -46,6 +46,9 @@ pub struct Args {
     /// Give each program a second thread, as most real ones have
     #[arg(long)]
     threaded: bool,
+    /// Write and read files with Python's own `open`. TCP and SST keep their compiled programs
+    #[arg(long)]
+    python: bool,
 }
 
 pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
@@ -55,7 +58,9 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     let mut tables: Vec<_> =
         args.calls.iter().map(|&call| Table::new(name(call), &caption)).collect();
     let systems = if args.systems.is_empty() { System::value_variants() } else { &args.systems };
-    for &system in systems {
+    // With one thread, a declaration changes nothing.
+    let differs = |it: &&System| args.threaded || !it.is_declared() || !args.systems.is_empty();
+    for &system in systems.iter().filter(differs) {
         let files = match system {
             System::Staged => {
                 (STAGED_LIMIT_BYTES / u64::from(pairs) / size.max(1)).clamp(1, 1000) as u32
@@ -72,6 +77,7 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
                 pace_bytes_per_s: 0,
                 bulk: true,
                 threaded: args.threaded,
+                python: args.python,
             };
             // A site is used again for the next size of call, unless this one fails on it.
             site = system.attempt(lab, table, |table| {
@@ -132,7 +138,8 @@ pub fn reread(args: &RereadArgs, lab: &Lab) -> Result<Table> {
     let mut table = Table::new("Reread", caption);
     let tmpfs = reread_on(args, &Site::folder_in(lab, Path::new("/dev/shm"))?)?;
     table.put("tmpfs", SPEED, tmpfs);
-    for system in [System::Weir, System::WeirMount] {
+    let declared = args.threaded.then_some(System::WeirDeclared);
+    for system in [System::Weir].into_iter().chain(declared).chain([System::WeirMount]) {
         system.attempt(lab, &mut table, |table| {
             table.put(system.label(), SPEED, reread_on(args, &system.start(lab, 3, 1)?)?);
             Ok(())
@@ -152,6 +159,7 @@ fn reread_on(args: &RereadArgs, site: &Site) -> Result<f64> {
         pace_bytes_per_s: 0,
         bulk: false,
         threaded: args.threaded,
+        python: false,
     };
     let (root, seed) = fresh_run();
     let run = |program: Program| Job::new(site, &root, seed)?.run([program.with(work.options())]);

@@ -8,7 +8,7 @@ use weir_telescope::clock::seconds_between;
 use weir_telescope::log::{Delays, FileTiming, Role};
 
 use crate::report::Table;
-use crate::rig::{ClusterSpec, Job, Lab, Program, Site, say};
+use crate::rig::{ClusterSpec, Job, Lab, PYTHON, Program, Site, say};
 
 /// The program that holds the bare FUSE servers and the drills rewritten for ADIOS2.
 const PEERS_EXE: &str = "weir-peers";
@@ -44,12 +44,18 @@ poll      = true
 read_only = true
 "#;
 
+const DECLARATION: &str = "steps = { write.raw_closes = false, read.raw_closes = false }";
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum System {
     /// weir with its defaults
     Weir,
     /// weir with --no-encryption
     WeirPlain,
+    /// weir with `raw_closes = false` for both steps
+    WeirDeclared,
+    /// The same with --no-encryption
+    WeirDeclaredPlain,
     /// weir with --no-preload
     WeirMount,
     /// weir with --no-preload and --no-encryption
@@ -71,6 +77,8 @@ impl System {
         match self {
             Self::Weir => "weir",
             Self::WeirPlain => "weir, plain",
+            Self::WeirDeclared => "weir, declared",
+            Self::WeirDeclaredPlain => "weir, declared, plain",
             Self::WeirMount => "weir, mount",
             Self::WeirMountPlain => "weir, mount, plain",
             Self::Tcp => "TCP",
@@ -79,6 +87,10 @@ impl System {
             Self::Sst => "SST",
             Self::Moosefs => "MooseFS",
         }
+    }
+
+    pub fn is_declared(self) -> bool {
+        matches!(self, Self::WeirDeclared | Self::WeirDeclaredPlain)
     }
 
     /// What must be beside `weir` for this system to run.
@@ -95,11 +107,12 @@ impl System {
         let weir = |encrypted, preload| {
             let (memory_bytes, spill_bytes) = (2 << 30, 2 << 30);
             let spec = ClusterSpec { nodes, memory_bytes, spill_bytes, encrypted, preload };
-            Site::weir(lab, spec, PIPELINE)
+            let steps = if self.is_declared() { DECLARATION } else { "" };
+            Site::weir(lab, spec, &[steps, PIPELINE].concat())
         };
         match self {
-            Self::Weir => weir(true, true),
-            Self::WeirPlain => weir(false, true),
+            Self::Weir | Self::WeirDeclared => weir(true, true),
+            Self::WeirPlain | Self::WeirDeclaredPlain => weir(false, true),
             Self::WeirMount => weir(true, false),
             Self::WeirMountPlain => weir(false, false),
             Self::Tcp | Self::Staged | Self::Sst => Site::disk(lab),
@@ -160,6 +173,7 @@ pub struct Pairs {
     /// Whether sizes vary and readers delete what they have read, as suits large files.
     pub bulk: bool,
     pub threaded: bool,
+    pub python: bool,
 }
 
 pub struct PairsRun {
@@ -232,6 +246,10 @@ impl Pairs {
                 (reader.exe, reader.args) = (PEERS_EXE, vec!["sst-read".into(), library]);
             }
             _ => {
+                for program in [&mut writer, &mut reader].into_iter().filter(|_| self.python) {
+                    let args = ["-c", include_str!("pairs.py"), program.name];
+                    (program.exe, program.args) = (PYTHON, args.map(String::from).into());
+                }
                 reader = reader.with(self.bulk.then_some("--delete"));
                 reader = reader.with((system == System::Moosefs).then_some("--poll"));
             }

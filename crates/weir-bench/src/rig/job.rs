@@ -14,6 +14,7 @@ use super::Site;
 use super::process::Process;
 
 pub const TELESCOPE: &str = "weir-telescope";
+pub const PYTHON: &str = "python3";
 /// Time for readers that have started to reach their first `open`.
 const SETTLE: Duration = Duration::from_millis(50);
 
@@ -28,7 +29,7 @@ pub enum Side {
 
 /// A program that takes the telescope's task options.
 pub struct Program {
-    /// A program beside `weir`.
+    /// A program beside `weir`, or [`PYTHON`].
     pub exe: &'static str,
     pub args: Vec<String>,
     /// What it calls its log.
@@ -127,7 +128,10 @@ impl<'a> Job<'a> {
     /// Starts a program's tasks, and returns once each is ready.
     pub fn start(&mut self, program: &Program) -> Result<()> {
         let Program { name, step, side, tasks, gated, .. } = *program;
-        let exe = self.site.lab.beside_weir(program.exe);
+        let exe = match program.exe {
+            PYTHON => PYTHON.into(),
+            exe => self.site.lab.beside_weir(exe),
+        };
         for task in 0..tasks {
             let inputs = program.will_read.get(task as usize).map_or(&[][..], Vec::as_slice);
             let mut command = self.site.launch(&exe, step, side, task, inputs);

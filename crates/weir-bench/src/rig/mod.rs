@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-pub use job::{Job, Program, Side, TELESCOPE};
+pub use job::{Job, PYTHON, Program, Side, TELESCOPE};
 pub use night::{NightRun, Order};
 pub use process::Process;
 pub use site::{ClusterSpec, Site};
