@@ -29,8 +29,8 @@ use crate::handles::redirection::Redirection;
 use crate::handles::sent::Sent;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
-use crate::shared_memory::flow::Voucher;
-use crate::shared_memory::slot::RingSlot;
+use crate::shared_memory::flow::{Flow, Voucher};
+use crate::shared_memory::slot::{Kind, RingSlot};
 use crate::weak_collections::{Member, WeakMap};
 
 /// Taking a lock also shows a program what other nodes have done, such as asking for that lock.
@@ -299,7 +299,23 @@ impl Content {
     }
 }
 
+impl OpenFile {
+    /// A `close` finds a ring only there.
+    pub fn has_ring_slot(&self, slot: &RingSlot) -> bool {
+        self.content().ring_slot().is_some_and(|own| std::ptr::eq(own, slot))
+    }
+}
+
 impl Handle {
+    /// `None` if the slot is taken. The ring is closed at once if the handle has moved on since it was admitted.
+    pub fn attach_ring(&self, slot: &RingSlot, flow: &Arc<Flow>, kind: Kind) -> Option<()> {
+        let is_attached = slot.attach(flow, kind);
+        if !(is_attached && self.file.has_ring_slot(slot) && self.mappings_ahead().is_empty()) {
+            flow.close();
+        }
+        is_attached.then_some(())
+    }
+
     pub fn close_ring(&self) {
         self.file.content().ring_slot().inspect(|slot| slot.close());
     }

@@ -83,8 +83,8 @@ impl OpenFile {
             .store(matches!(content, Content::Unreadable(Why::Outdated)), Relaxed);
         let generation = content.generation();
         let old = std::mem::replace(&mut *self.content.write(), content);
+        old.ring_slot().filter(|slot| !self.has_ring_slot(slot)).inspect(|slot| slot.close());
         if !matches!(&old, Content::Growing(growing) if Some(growing.id) == generation) {
-            old.ring_slot().inspect(|slot| slot.close());
             self.seen.is_misled.fetch_or(old.generation() != generation, SeqCst);
             self.follow();
         }

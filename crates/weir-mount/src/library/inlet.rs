@@ -122,14 +122,10 @@ impl Inlet {
             backlog: backlog.into(),
             opened_at_ns: steady_ns(),
         });
-        if !slot.attach(&inlet.flow, Kind::Log(inlet.clone())) {
-            inlet.flow.close();
-            return None;
-        }
+        handle.attach_ring(slot, &inlet.flow, Kind::Log(inlet.clone()))?;
         // From here on, whatever changes the file closes the ring.
         let mut leave = Leave { size: handle.size(), ..Leave::default() };
-        let mut is_sound =
-            Self::admits(fs, handle) && handle.file.content().generation() == content.generation();
+        let mut is_sound = Self::admits(fs, handle);
         if let Some(growing) = growing {
             // The write that meets a `bytes` rule is left to the mount.
             leave.end = growing.declared_bytes().min(MAX_OFFSET).saturating_sub(1);

@@ -39,22 +39,6 @@ struct Supply {
     parked: Option<Parked>,
 }
 
-/// Gives a reader its ring. If the handle has moved to another version meanwhile, no `close` would find that ring.
-pub(crate) fn attach(
-    handle: &Handle,
-    reader: &Arc<Reader>,
-    flow: &Arc<Flow>,
-    kind: Kind,
-) -> Option<()> {
-    let is_attached = reader.ring_slot.attach(flow, kind);
-    let is_current = handle.file.reader().is_some_and(|it| Arc::ptr_eq(&it, reader))
-        && handle.mappings_ahead().is_empty();
-    if !(is_attached && is_current) {
-        flow.close();
-    }
-    is_attached.then_some(())
-}
-
 impl Outlet {
     /// `None` unless the mount would answer reads with no more than their bytes.
     pub fn admit(fs: &Fs, handle: &Handle, task: u64) -> Option<Arc<Reader>> {
@@ -79,7 +63,7 @@ impl Outlet {
         if reader.try_size().is_some() {
             flow.tell_committed();
         }
-        attach(handle, &reader, &flow, Kind::Outlet)?;
+        handle.attach_ring(&reader.ring_slot, &flow, Kind::Outlet)?;
         let supply = Supply { filled: start, ..Supply::default() }.into();
         let first_ahead_bytes = FIRST_AHEAD_BYTES.max(2 * read.len as u64);
         Some(Arc::new(Self { flow, reader, start, first_ahead_bytes, supply }))

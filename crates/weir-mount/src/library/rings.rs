@@ -33,6 +33,8 @@ const MIN_RING_BYTES: usize = 512 << 10;
 const LEAST_USED_BYTES: usize = 1 << 20;
 /// Room for two calls of 1 MiB. Larger ones are cheap through the mount.
 const MAX_RING_BYTES: usize = 2 << 20;
+/// A ring serves a smaller call at least twice as fast as the mount.
+const SMALL_CALL_BYTES: u64 = 64 << 10;
 /// From this size, what it costs to start a ring is lost in the reading.
 const LARGE_BYTES: u64 = 16 << 20;
 
@@ -77,7 +79,10 @@ pub(crate) async fn lend_ring(
     let is_opener = Arc::ptr_eq(&handle.opener, process);
     (is_opener || order.kind & Order::NEEDS_OPENER == 0).then_some(())?;
     let is_declared = !fs.policy(&process.task).raw_closes;
-    (is_declared || order.kind & Order::NEEDS_DECLARATION == 0).then_some(())?;
+    if !is_declared && order.kind & Order::NEEDS_DECLARATION != 0 {
+        suggest_declaration(process, order.call_bytes);
+        return None;
+    }
     let takes_window = order.kind & Order::TAKES_WINDOW != 0;
     let order = Order { kind: order.bare_kind(), ..order };
     match order.kind {
@@ -147,6 +152,17 @@ pub(crate) async fn lend_ring(
     let kind = kind | if copy.is_some() { Order::IS_WINDOW } else { 0 };
     let kind = kind | if is_declared { Order::IS_DECLARED } else { 0 };
     Some(Order { kind, call_bytes: handle.file.fuse_ino, ring: lent.memory.address(), ..order })
+}
+
+/// Once for each step on a node.
+fn suggest_declaration(process: &Process, call_bytes: u64) {
+    if let Some(step) = process.task.step.as_ref().filter(|_| call_bytes < SMALL_CALL_BYTES)
+        && !process.task.totals.was_advised.swap(true, Relaxed)
+    {
+        tracing::info!(
+            "step {step} makes small calls beside threads, which `raw_closes = false` would speed up; see docs/preload.md"
+        );
+    }
 }
 
 /// The size of a ring on this node, and how many there may be.

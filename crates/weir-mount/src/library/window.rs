@@ -9,7 +9,6 @@ use weir_preload::ring::{LEAST_SEALED_BYTES, Order};
 use crate::calls::call::Call;
 use crate::fs::Fs;
 use crate::handles::handle::{Handle, Reader};
-use crate::library::outlet::attach;
 use crate::library::sealed;
 use crate::shared_memory::flow::{Flow, MAX_OFFSET, Space};
 use crate::shared_memory::slot::Kind;
@@ -58,7 +57,7 @@ impl Window {
         space.ring().open_window(copy, reader.coverage.get().is_some());
         let flow = Flow::open(space, 0..MAX_OFFSET, false, count);
         flow.extend(|_| MAX_OFFSET);
-        attach(handle, &reader, &flow, Kind::Window)?;
+        handle.attach_ring(&reader.ring_slot, &flow, Kind::Window)?;
         Some(Self { flow, reader })
     }
 

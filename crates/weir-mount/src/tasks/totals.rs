@@ -1,7 +1,7 @@
 //! What a step's programs have moved.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -18,6 +18,8 @@ pub(crate) struct Totals {
     /// A moving average of what its programs' own reads ask for. 0 before the first.
     read_call_bytes: AtomicU64,
     read_ahead_bytes: AtomicU64,
+    /// The log has said how its small calls could be faster.
+    pub was_advised: AtomicBool,
     /// The inode of the last file of which a sealed copy was mapped, and when.
     pub last_mapped: Mutex<Option<(u64, Instant)>>,
 }

@@ -14,7 +14,6 @@ use super::private::{replace, replace_any};
 use super::sending::{self, Message};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
-use super::turns::apart_from_all;
 use super::{controls, is_mounts, sizes};
 use crate::sys;
 
@@ -298,8 +297,8 @@ replacements! {
     dup3(fd: c_int, new: c_int, flags: c_int) -> c_int = replace(new);
     close_range(first: u32, last: u32, flags: c_int) -> c_int = replace_any();
     closefrom(first: c_int) -> c_int = replace_any();
-    freopen(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
-    freopen64(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
+    freopen(path: *const c_char, mode: *const c_char, stream: isize) -> isize = replace_any();
+    freopen64(path: *const c_char, mode: *const c_char, stream: isize) -> isize = replace_any();
 }
 
 #[cfg_attr(preloaded, unsafe(no_mangle))]

@@ -8,14 +8,15 @@
 use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
-use core::sync::atomic::{AtomicBool, AtomicUsize};
+use core::sync::atomic::{AtomicU64, AtomicUsize};
 
 use super::originals::original;
 use super::turns;
 use crate::sys;
 
-/// A descriptor with a higher number is never private.
-static IS_PRIVATE: [AtomicBool; 1024] = [const { AtomicBool::new(false) }; 1024];
+/// Which stream has each descriptor, counting from 1, or 0. A descriptor with a higher number is never private.
+static STREAMS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+static LAST_STREAM: AtomicU64 = AtomicU64::new(0);
 
 /// The functions by which libstdc++ reads, writes and seeks. Each asks within [`ASKS_WITHIN`] bytes of its start.
 const KEEPERS: [&CStr; 4] = [
@@ -34,13 +35,15 @@ pub fn find_keepers() {
     found.zip(&KEEPERS_AT).for_each(|(at, place)| place.store(at as usize, Relaxed));
 }
 
-pub fn is_private(fd: c_int) -> bool {
-    IS_PRIVATE.get(fd as usize).is_some_and(|it| it.load(SeqCst))
+/// `None` unless the descriptor is private. For as long as this stays the same, so does its file.
+pub fn stream(fd: c_int) -> Option<u64> {
+    STREAMS.get(fd as usize).map(|it| it.load(SeqCst)).filter(|&stream| stream > 0)
 }
 
 /// For a stream that `fopen` is about to return. Every program knows the standard numbers.
 pub fn adopt(fd: c_int) {
-    IS_PRIVATE.get(fd as usize).filter(|_| fd > 2).inspect(|it| it.store(true, SeqCst));
+    let stream = LAST_STREAM.fetch_add(1, Relaxed) + 1;
+    STREAMS.get(fd as usize).filter(|_| fd > 2).inspect(|it| it.store(stream, SeqCst));
 }
 
 /// Makes a call that closes a descriptor, or puts another file under its number.
@@ -51,14 +54,14 @@ pub fn replace<R>(fd: c_int, call: impl FnOnce() -> R) -> R {
 
 /// The same for a call that may do so to any.
 pub fn replace_any<R>(call: impl FnOnce() -> R) -> R {
-    (0..IS_PRIVATE.len() as c_int).for_each(forget);
+    (0..STREAMS.len() as c_int).for_each(forget);
     turns::apart_from_all(call)
 }
 
 /// Returns once no call relies on the descriptor's being private.
 pub fn forget(fd: c_int) {
-    if is_private(fd) {
-        turns::apart(fd, || IS_PRIVATE.get(fd as usize).inspect(|it| it.store(false, SeqCst)));
+    if stream(fd).is_some() {
+        turns::apart(fd, || STREAMS.get(fd as usize).inspect(|it| it.store(0, SeqCst)));
     }
 }
 

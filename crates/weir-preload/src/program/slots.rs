@@ -9,8 +9,7 @@ use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32, AtomicU64};
 use super::claims::Claim;
 use super::guarded::{Guarded, Lazy};
 use super::kernel::{self, Likeness, Part};
-use super::private::{self, is_private};
-use super::{has_one_thread, turns};
+use super::{has_one_thread, private, turns};
 use crate::Address;
 use crate::ring::{Order, Ring};
 
@@ -56,6 +55,8 @@ pub struct Cursor {
     pub is_opener: bool,
     /// Its step closes and replaces descriptors only through the C library.
     is_declared: bool,
+    /// The stream to which it was private when the ring was lent.
+    stream: Option<u64>,
     likeness: Likeness,
     pub inode: u64,
     /// A guess at the descriptor's offset.
@@ -69,12 +70,17 @@ pub struct Cursor {
 impl Cursor {
     /// Whether the library hears of every call by which another thread could close or replace the descriptor.
     pub fn hears_closes(&self, fd: c_int) -> bool {
-        has_one_thread() || self.is_declared || is_private(fd)
+        has_one_thread() || self.is_declared || self.is_private(fd)
+    }
+
+    fn is_private(&self, fd: c_int) -> bool {
+        self.stream.is_some() && self.stream == private::stream(fd)
     }
 
     /// Whether the descriptor still means the ring's file. Its number is free before the server hears of a `close`.
     pub fn fits(&self, fd: c_int) -> bool {
         match self.hears_closes(fd) {
+            true if self.is_private(fd) => true,
             // The duplicate of another marked file has the mark too.
             true => !turns::is_changing(fd) && kernel::is_marked(fd),
             false => kernel::likeness(fd) == Some(self.likeness),
@@ -215,9 +221,9 @@ impl Stream {
             (_, true) => Order::SEEKS,
             _ => Order::READS,
         };
+        let stream = private::stream(self.fd);
         let will_claim = end.is_none() && claim.has_turn();
-        let is_exact =
-            !claim.has_turn() || is_private(self.fd) || !will_claim && likeness.is_some();
+        let is_exact = !claim.has_turn() || stream.is_some() || !will_claim && likeness.is_some();
         let kind = kind | if kernel::has_addresses_to_spare() { Order::TAKES_WINDOW } else { 0 };
         let kind = kind | if will_claim && self.writes { Order::NEEDS_OPENER } else { 0 };
         let kind = kind | if is_exact { 0 } else { Order::NEEDS_DECLARATION };
@@ -233,6 +239,7 @@ impl Stream {
                         may_write,
                         is_opener: kind & Order::IS_OPENER != 0,
                         is_declared: kind & Order::IS_DECLARED != 0,
+                        stream,
                         // A raw call may have replaced the descriptor during the question.
                         likeness: likeness
                             .filter(|it| it.fuse_ino() == fuse_ino)

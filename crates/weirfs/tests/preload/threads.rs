@@ -87,6 +87,7 @@ fn so_do_they_beside_a_raw_dup2_in_a_step_that_declares_nothing() {
         let plain = cluster.shell(0, &line(verb, "$SCRATCH/plain")).succeeds();
         assert_eq!(cluster.task(node, step, &line(verb, "raw")).succeeds(), plain, "{verb}");
     }
+    wait_until("the log has advice", || cluster.logs().contains("step w makes small calls"));
 }
 
 #[test]

@@ -20,18 +20,13 @@ impl Handle {
         let Content::Reader(reader) = self.file.content() else { return None };
         let is_simple = reader.pace != Pace::AfterCommit && reader.wait_limit.is_none()
             || reader.try_size().is_some();
-        // Only a short answer has to be checked against the size that the kernel holds.
-        let is_whole = || {
-            let end = read.offset.saturating_add(read.len as u64);
-            reader.try_size().is_some_and(|size| size.is_ok_and(|size| end <= size))
-        };
         let is_safe = !(read.is_misled(&reader)
             || read.repeated_error(&reader).is_some()
             || read.would_count_wrongly(&reader)
             || reader.coverage.get().is_some_and(|it| it.borrower().is_some())
             || read.needs_guarding(&reader)
             || read.outruns_writer(&reader)
-            || read.for_cache && reader.is_oversized && !is_whole());
+            || read.for_cache && reader.is_oversized);
         (is_simple && is_safe && fs.node.is_serving()).then_some(reader)
     }
 
