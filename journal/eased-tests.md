@@ -153,7 +153,8 @@ The feature [has gone](rings-beside-threads.md), and `preload buffers` is now `p
 |---|---|
 | `a_writer_holds_nothing_back_once…` | It is gone, as stdio's own buffer is all that holds anything back. Its killed writer is in `a_kill_beside_threads_that_write_fails_their_files` |
 | `a_committed_file_is_read_far_ahead_only_if…` | `a_reader_that_renames_and_changes…` demands the new bytes themselves |
-| `a_follower_does_not_wait…` and `a_buffer_does_not_count…` | They no longer ask whether a buffer was lent |
+| `a_follower_does_not_wait…` and `a_buffer_does_not_count…` | For a while they did not ask whether anything was lent. **Restored:** each demands that its reader has had a ring, and the follower again finds its bytes waiting on its node |
+| The tests of rings beside threads in `preload`, `calls library` and `handles` | Their steps now say `raw_closes = false`, without which most of their calls would [use no ring](rings-beside-threads.md#raw-system-calls). Programs, seeds and assertions are as they were |
 
 ## The earlier rows, revisited
 

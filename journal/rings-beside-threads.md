@@ -37,7 +37,7 @@ Before Linux 6.6 every committed file is read through that cache, so none had a 
 
 On this VM a system call that does nothing takes 250 ns. A call beside threads makes four, where one in a single thread makes three, and `pread` one. [The figures](timing-bytes-0.12.0.md) have the rest.
 
-## The limit
+## The limit, as it first was
 
 A raw `dup2` or `close`, made while another thread is inside `read` or `write` on that descriptor, can come between the mark and the claim. The call then finds a strange offset or a closed ring, sees by the inode that its file has changed, and fails with `EBADF`.
 It may have moved the new file's offset. It would not notice if the new file were at the very same offset and the server had yet to hear of the change.
@@ -48,3 +48,39 @@ The same program had no error with the C library's `dup2`.
 It also showed that `_exit` or `exec` beside a writing thread fails the file if more is written through that descriptor, in 16 of 48 runs. With nothing written afterwards, none of 48 failed.
 
 A follower whose offset another process moves during its claim may wait for its writer with its signals held.
+
+## Raw system calls
+
+The limit above broke the rule that a short cut must be exact. A test that switches a descriptor by raw `dup2` calls got `EBADF` in three runs of three, and one that closes duplicates by raw calls
+[spoilt all three of its files](bugs/duplicate-inherits-a-closing-ring.md) in each.
+
+No system call both names a file and moves its offset, except `read` and `write` themselves. So nothing that the library asks first can still be true when it moves the offset. All but the last two of these were reasoned through, and not built.
+
+| Option | Against it |
+|---|---|
+| Stand in for `syscall()` too | It misses Go, inline instructions, and a `ctypes` handle on libc itself |
+| A private duplicate | Its bytes are exact. But after a raw `close` it keeps the file from committing until a hidden thread closes it, and a forked child inherits it |
+| Look again after the claim, hold the replacer in its FLUSH, and end the process | It kills a correct program, and misses two threads that replace the descriptor and put it back |
+| Trap raw calls, by seccomp or by syscall user dispatch | A filter outlives `exec`. A trap kills a thread that has blocked signals, and OpenMP makes raw calls all the time |
+| Search the program's code for such instructions | It needs a disassembler, and misses code that is loaded later |
+| **A descriptor whose number the program has never been told** | Kept, for C's and C++'s streams |
+| **The step declares `raw_closes = false`** | Kept, for Python and plain calls |
+
+**Private descriptors.** `fopen` makes one, and `fileno` ends that, once the turn that is under way is over. libstdc++ calls `fileno` before each of its own calls, and is told apart by the caller's address. A copy of it that is linked statically is not, and gets the mount.
+Python gives its numbers out with no call that the library could see. A program that digs the number out of the `FILE`, or out of `/proc`, and then replaces it by a raw call, is still not seen.
+A private descriptor needs no look at its mark, so its call makes three system calls where it made four.
+
+**`pread` and `pwrite`** move no offset, so one look makes them exact. In a step with no declaration that look is `name_to_handle_at`, which gives the FUSE inode, and `F_GETFL`. On a loaded VM they took 836 and about 220 ns, where the mark alone took 221.
+`statx` took 543, but gives all versions of a file one number. Where a seccomp filter refuses the call, there is no ring.
+
+**The cost** falls on Python and on plain `read` and `write` beside threads, in a step with no declaration. They go through the mount as in 0.11.0, at [a tenth to a twentieth of a ring's speed](where-bytes-stand.md) for calls of 4 KiB. The node's log suggests the key.
+The limit above now holds only where a declaration is false.
+
+## A second reading
+
+A developer who had written none of the library read it for other ways in which a ring could outlive its file's `close`, or take another file's bytes. These were found by reading, and are fixed. None has a test, since each needs a thread to stop between two instructions. A program that raced for the second showed nothing in three runs.
+
+- A handle could move to another version between a ring's admission and its start. Only windows looked again, and a `close` looks for the ring under the new version. All three kinds now start by one rule, which compares the very place where a `close` will look.
+- A `pread` that fetched more into its log named the descriptor a second time, with no turn, so a `dup2` could give it bytes of two files.
+- A lock that was taken again was judged by the mark alone, which a duplicate has too.
+- If the answer to a question for a ring was lost, the slot's last descriptor could take the new ring for its own.

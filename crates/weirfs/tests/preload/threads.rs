@@ -20,7 +20,7 @@ fn run(cluster: &Cluster, step: &str, arguments: &str) -> weir_testkit::Running 
 
 /// No step of it declares anything.
 fn undeclared() -> Cluster {
-    builder_of("files = [{ path = '**/*.*', writer = 'w', readers = ['r'] }]").start()
+    builder_of("files = [{ path = '*.{exit,once,dat}', writer = 'w', readers = ['r'] }]").start()
 }
 
 /// `WEIR_SEEDS=100..200` draws others.
@@ -85,7 +85,7 @@ fn so_do_they_beside_a_raw_dup2_in_a_step_that_declares_nothing() {
     let line = |verb, folder| format!("export RAW=1; {}", line(verb, seeds().start, folder));
     for (node, step, verb) in [(0, "w", "write"), (1, "r", "read")] {
         let plain = cluster.shell(0, &line(verb, "$SCRATCH/plain")).succeeds();
-        assert_eq!(cluster.task(node, step, &line(verb, "raw")).succeeds(), plain, "{verb}");
+        assert_eq!(cluster.task(node, step, &line(verb, ".")).succeeds(), plain, "{verb}");
     }
     wait_until("the log has advice", || cluster.logs().contains("step w makes small calls"));
 }
@@ -97,10 +97,28 @@ fn a_stream_needs_no_declaration_until_its_program_asks_for_its_descriptor() {
     cluster.shell(0, "c++ -pthread $SCRATCH/private.cpp -o $SCRATCH/private").succeeds();
     for kind in ["c", "c++"] {
         for (step, verb) in [("w", "write"), ("r", "read")] {
-            let said = cluster.task(0, step, &format!("$SCRATCH/private {kind} {verb} a.{kind}"));
+            let said = cluster.task(0, step, &format!("$SCRATCH/private {kind} {verb} {kind}.dat"));
             assert_eq!(said.succeeds(), "past the kernel\nby the kernel\n", "{kind} {verb}");
         }
     }
+}
+
+#[test]
+fn nor_does_a_call_that_names_its_offset() {
+    let cluster = undeclared();
+    let program = |flags, kind, call| {
+        format!(
+            "threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+fd, offsets = os.open('a.dat', {flags}), iter(range(0, 32 * MIB, PAGE))
+def move(at): assert {call}
+until_in_ring('{kind}', lambda: move(next(offsets)))
+for at in offsets: move(at)"
+        )
+    };
+    let write = program("CREATE", "syscw", "os.pwrite(fd, pattern(at, PAGE), at) == PAGE");
+    python(&cluster, 0, "w", &write).succeeds();
+    let read = program("os.O_RDONLY", "syscr", "os.pread(fd, PAGE, at) == pattern(at, PAGE)");
+    python(&cluster, 1, "r", &read).succeeds();
 }
 
 #[test]
