@@ -36,8 +36,7 @@ def pieces(noise: memoryview, start: int, size: int, call: int) -> Iterator[memo
 def write(path: Path, contents: Iterator[memoryview]) -> int:
     """Gives the time at which it began to close the file."""
     with open(path, "wb") as file:
-        for piece in contents:
-            file.write(piece)
+        file.writelines(contents)
         return time.time_ns()
 
 
