@@ -36,4 +36,4 @@ An input that stays for want of a result gets a note in its list of readers that
 ## Not done
 
 A [moved ticket](bugs/moved-ticket-frees-a-failed-attempts-input.md) and a [file that fills under its task](bugs/full-file-frees-a-failed-tasks-input.md) are as before.
-So are two kinds of [power cut after a freeing](bugs/power-cut-after-a-freeing-takes-both.md).
+So is a full disk, in a [power cut after a freeing](bugs/power-cut-after-a-freeing-takes-both.md).

@@ -923,7 +923,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 |---|---|---|
 | [scans-that-fit-can-gridlock](scans-that-fit-can-gridlock.md) **(open)** | Scans that fit can still gridlock |  |
 | [part-frees-another-parts-members](part-frees-another-parts-members.md) | A part freed the members of another |  |
-| [head-commits-before-its-ranks](head-commits-before-its-ranks.md) **(open)** | A task's own files committed before those of its ranks |  |
+| [head-commits-before-its-ranks](head-commits-before-its-ranks.md) | A task's own files committed before those of its ranks |  |
 | [crash-beside-refusing-spill-stalls-a-commit](crash-beside-refusing-spill-stalls-a-commit.md) **(open)** | After a crash, a commit stalls where no node can write its spill |  |
 | [comeback-forgets-its-stores](comeback-forgets-its-stores.md) | A task that went on after a crash forgot its stores |  |
 | [shared-cache-gets-ebusy](shared-cache-gets-ebusy.md) | Jobs that share a compile cache get `EBUSY` |  |

@@ -17,6 +17,12 @@ It needs no lost node if a provisional success is taken back. A task appended to
 
 **Cause.** A task's `"exit"` files commit [one by one](store-is-confirmed-before-its-subfolders-commit.md), before its success is logged or is final. A clean retry restores only failed files, and nothing tells it or the operator that its earlier attempt has committed others. Only an attempt of `weir work` commits all or none.
 
-**Open.** No fix has been tried.
+**Fix.** A task of a clean step now ends as an attempt does, by the way that a task with ranks has: its growing files are sealed, its success is logged with them, and then they commit, on its node or without it.
+`retries repeats::a_clean_task_whose_node_dies_among_its_commits_…` tests that.
+
+**Cost.** Two more changes and two questions at the root group, for each such task that has a growing file at its end.
+
+**Open.** A file under `after` or `closes`, or one that another task writes too, cannot be sealed, so a task that has one ends as before. To refuse it would break pipelines that work.
+So does a task with over 8,192 growing files, since sealing wakes them all and logs them in one entry. Files that committed before the task ended, as under `"close"`, are its own to mend.
 
 **Test.** `open commits::a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed` shows what is left, and is marked as known to fail.

@@ -11,4 +11,7 @@ Under `until`, the task's own output also never freed what only its ranks had op
 
 **Tests.** `work ranks::a_plain_tasks_…` and `nor_in_part_if_its_own_node_is_lost`. The simulator's heads are all attempts.
 
-**Still open.** A file under `after` or `closes`, or one that another task writes too, cannot be sealed at its task's end. A head that has one keeps the old order.
+**Files that cannot be sealed.** One under `after` or `closes`, or one that another task writes too, waits for others at its task's end. A head that had one kept the old order. Now it fails, if its ranks have outputs, and says which file is in the way.
+An attempt of `weir work` cannot have such a file either. `work ranks::a_task_with_a_file_that_waits_for_another_…` tests all three.
+
+**A rank that printed into its head's file** left its input unfreed, since a branch cannot wait for a file that it has only borrowed. It need not wait for that one, which is among its head's outputs. `work ranks::one_that_prints_into_…` tests that.

@@ -199,6 +199,16 @@ impl Data {
         durable::seems_on_disk(&self.0, id, holders).await
     }
 
+    /// Tells a holder of `inputs` that a task has made `heirs` from them.
+    pub async fn bequeath(&self, holder: NodeId, inputs: &[GenId], heirs: &[GenId]) {
+        durable::bequeath(&self.0, holder, inputs, heirs).await
+    }
+
+    /// Has it put on disk all that it has been told was made from them.
+    pub async fn protect_heirs(&self, holder: NodeId, inputs: &[GenId]) {
+        durable::protect_heirs(&self.0, holder, inputs).await
+    }
+
     /// Makes sure that this node's copy can go though its file stays, and says whether it has.
     pub async fn is_outlasted(&self, generation: &Generation, spare_bytes: u64) -> bool {
         durable::is_outlasted(&self.0, generation, spare_bytes).await

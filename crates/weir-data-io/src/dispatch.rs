@@ -7,7 +7,7 @@ use weir_core::{GenId, Mark};
 
 use crate::files::Files;
 use crate::link::{Landing, Link, Users};
-use crate::wire::{Bytes, Message};
+use crate::wire::{Bytes, Message, Reply};
 use crate::{durable, holders, remains};
 
 pub struct Dispatch(pub Weak<Files>);
@@ -59,6 +59,14 @@ async fn answer(files: Arc<Files>, link: Arc<Link>, call: Message) {
         Message::Verify { token, id } => (token, holders::verify_here(&files, id).await),
         Message::TakeRemains { token, id } => {
             (token, remains::take(&files, weir_data_logic::Link::peer(&*link), id).await)
+        }
+        Message::Bequeath { token, inputs, heirs } => {
+            files.heirs.add(inputs, heirs);
+            (token, Reply::Absent)
+        }
+        Message::ProtectHeirs { token, inputs } => {
+            durable::protect_heirs_here(&files, &inputs).await;
+            (token, Reply::Absent)
         }
         _ => return,
     };

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
-use weir_core::{GenId, Generation, Incarnation, NodeId};
+use weir_core::{GenId, Generation, Incarnation, NodeId, State};
 use weir_data_logic::Host;
 use weir_data_logic::gate::{Gate, Shown, Successors};
 
@@ -26,6 +26,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 const STAGGER: Duration = Duration::from_secs(2);
 /// How long a successor's disk is given.
 const DISK_LIMIT: Duration = Duration::from_secs(60);
+
+const IDS_IN_A_MESSAGE: usize = 4096;
+const PROTECTED_AT_ONCE: usize = 64;
 
 /// How long a growing file's home is given to send it to another second.
 const MOVE_LIMIT: Duration = Duration::from_secs(600);
@@ -113,6 +116,47 @@ pub async fn put_on_disk_here(
         tracing::warn!("cannot put generation {id} on disk: {error}");
     }
     answer(files, id, 0, 0).await
+}
+
+/// Tells a holder of `inputs` what a task has made from them. One that is slow hears it later.
+pub async fn bequeath(files: &Arc<Files>, node: NodeId, inputs: &[GenId], heirs: &[GenId]) {
+    let pieces = inputs.chunks(IDS_IN_A_MESSAGE);
+    let pairs =
+        pieces.flat_map(|inputs| heirs.chunks(IDS_IN_A_MESSAGE).map(move |it| (inputs, it)));
+    let tell = async |inputs: Vec<GenId>, heirs: Vec<GenId>| {
+        if files.host.net.me() == Some(node) {
+            return files.heirs.add(inputs, heirs);
+        }
+        files.host.link_to(node).call(|token| Message::Bequeath { token, inputs, heirs }).await;
+    };
+    let told = Vec::from_iter(pairs.map(|(inputs, heirs)| tell(inputs.into(), heirs.into())));
+    _ = timeout(PATIENCE, join_all(told)).await;
+}
+
+/// Has a holder of `inputs` put on disk all that it has [been told](bequeath) was made from them.
+pub async fn protect_heirs(files: &Arc<Files>, node: NodeId, inputs: &[GenId]) {
+    for inputs in inputs.chunks(IDS_IN_A_MESSAGE) {
+        if files.host.net.me() == Some(node) {
+            protect_heirs_here(files, inputs).await;
+        } else {
+            let call = |token| Message::ProtectHeirs { token, inputs: inputs.into() };
+            _ = timeout(DISK_LIMIT, files.host.link_to(node).call(call)).await;
+        }
+    }
+}
+
+pub async fn protect_heirs_here(files: &Arc<Files>, inputs: &[GenId]) {
+    let protect = |id| async move {
+        let found = files.host.catalog.locate(id).await;
+        if let Some(heir) = found.filter(|it| matches!(it.state, State::Committed(_))) {
+            put_on_disk(files, id, &heir.holders, 0).await;
+        }
+    };
+    for will in files.heirs.of(inputs) {
+        let heirs = futures_util::stream::iter(will.heirs.to_vec());
+        heirs.for_each_concurrent(PROTECTED_AT_ONCE, protect).await;
+        files.heirs.forget(&will);
+    }
 }
 
 /// Makes sure that this node's copy of `of` can go: that listed holders which are staying have as

@@ -51,6 +51,17 @@ pub enum Message {
     },
     /// Comes before each run of an incomplete generation's frames.
     Marked(GenId, Mark),
+    /// Answered with `Salvaged`, once it is noted that a task has made `heirs` from these inputs.
+    Bequeath {
+        token: u64,
+        inputs: Vec<GenId>,
+        heirs: Vec<GenId>,
+    },
+    /// Answered with `Salvaged`, once the heirs of these inputs are on disk or cannot be.
+    ProtectHeirs {
+        token: u64,
+        inputs: Vec<GenId>,
+    },
 }
 
 /// What a node says of its copy. Only `Absent` proves that it has none.

@@ -185,6 +185,7 @@ impl Node {
             Effect::Settled { generation, fate } => data.settle(generation, fate),
             Effect::Discard(generation) => data.discard(generation),
             Effect::Outlast(generation) => self.spawn(self.clone().shed(generation)),
+            Effect::Protect(number, outputs) => self.spawn(self.clone().protect(number, outputs)),
             Effect::Retired => {
                 data.retired();
                 self.0.shell.retirements.send_modify(|count| *count += 1);

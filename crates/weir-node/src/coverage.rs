@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use weir_core::{GenId, Outcome, Query, Request, State};
+use weir_core::{GenId, Name, Outcome, Query, Request, State};
 
 use crate::Node;
 
@@ -16,10 +16,16 @@ const HEADER_BYTES: u64 = 16 << 10;
 const FILES_REMEMBERED: usize = 1 << 20;
 /// So does a file that is read in more separate ranges than this.
 const RANGES_REMEMBERED: usize = 1 << 16;
+/// For each file past this many, its task's end asks the catalog who holds it.
+const PATHS_REMEMBERED: usize = 2048;
 
 /// One task's, by file.
 #[derive(Default)]
-pub struct Reads(Mutex<HashMap<GenId, Arc<Coverage>>>);
+pub struct Reads {
+    files: Mutex<HashMap<GenId, Arc<Coverage>>>,
+    /// Where it has opened the first of them.
+    paths: Mutex<HashMap<GenId, Name>>,
+}
 
 /// Shared by all of a task's handles on one file.
 #[derive(Default)]
@@ -77,11 +83,30 @@ impl Coverage {
 impl Reads {
     /// `size` is that of a committed file.
     pub fn open(&self, generation: GenId, size: Option<u64>) -> Option<Arc<Coverage>> {
-        let mut files = self.0.lock();
+        let mut files = self.files.lock();
         let has_room = files.len() < FILES_REMEMBERED;
         let coverage = has_room.then(|| files.entry(generation).or_default().clone())?;
         size.inspect(|&size| coverage.committed(size));
         Some(coverage)
+    }
+
+    pub fn note_path(&self, generation: GenId, path: Name) {
+        let mut paths = self.paths.lock();
+        if paths.len() < PATHS_REMEMBERED {
+            paths.insert(generation, path);
+        }
+    }
+
+    /// Whether any of `read` is on a disk. The catalog is asked only about those that the views leave in doubt.
+    pub async fn is_any_on_disk(&self, node: &Node, read: &[GenId]) -> bool {
+        let (mut opened, mut others) = (Vec::new(), Vec::new());
+        for &id in read {
+            match self.paths.lock().remove(&id) {
+                Some(path) => opened.push((path, id)),
+                None => others.push(id),
+            }
+        }
+        node.is_any_opened_on_disk(opened).await || node.is_any_on_disk(others).await
     }
 
     /// The files that the task has read through so far, or was following as they grew.
@@ -90,12 +115,12 @@ impl Reads {
             let size = coverage.0.lock().size;
             size.is_none_or(|size| coverage.is_read_through(size))
         };
-        self.0.lock().iter().filter(|(_, it)| is_read(it)).map(|(&id, _)| id).collect()
+        self.files.lock().iter().filter(|(_, it)| is_read(it)).map(|(&id, _)| id).collect()
     }
 
     /// Takes the files that the task has read through.
     pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
-        let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());
+        let (files, mut read) = (std::mem::take(&mut *self.files.lock()), Vec::new());
         for (generation, coverage) in files {
             let size = coverage.0.lock().size;
             let size = if size.is_some() { size } else { committed_size(node, generation).await };

@@ -1,10 +1,12 @@
 //! A spare copy, and those of a node that is being drained, go only when the holders that stay are as safe.
 //! Likewise an input that is on a disk is freed only when what was made from it is on one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
-use weir_core::{GenId, Located, Name, Query, Sealed, Seconds, State};
+use weir_core::{GenId, Located, Name, NodeId, Query, Sealed, Seconds, State};
 use weir_fs::BEYOND_ALLOWANCE;
 use weir_store::Class;
 
@@ -15,6 +17,8 @@ const ASKED_AT_ONCE: usize = 64;
 const AT_ONCE: Duration = Duration::from_millis(100);
 /// How long the catalog is given to say who holds a generation.
 const LOCATE_LIMIT: Duration = Duration::from_secs(10);
+
+type ByHolder = BTreeMap<NodeId, Vec<GenId>>;
 
 impl Node {
     /// Whether this node's copy can go, with its path if that is known.
@@ -90,6 +94,42 @@ impl Node {
         stream::iter(sealed).for_each_concurrent(ASKED_AT_ONCE, sync).await;
         let sync = |id| self.sync_committed(id);
         stream::iter(committed).for_each_concurrent(ASKED_AT_ONCE, sync).await;
+    }
+
+    /// See [`weir_core::Effect::Protect`].
+    pub(crate) async fn protect(self, number: u64, outputs: Vec<(GenId, Vec<GenId>)>) {
+        let node = &self;
+        let protect = |(output, inputs)| async move {
+            if node.is_any_on_disk(inputs).await {
+                node.sync_committed(output).await;
+            }
+        };
+        stream::iter(outputs).for_each_concurrent(ASKED_AT_ONCE, protect).await;
+        self.0.shell.input(weir_core::Input::Protected(number));
+    }
+
+    /// Tells the holders of `inputs` that a task has made `heirs` from them, since another reader may be the one to
+    /// free them. Gives each holder's inputs.
+    pub async fn bequeath(&self, inputs: &[GenId], heirs: &[GenId]) -> ByHolder {
+        let locate = |id| tokio::time::timeout(LOCATE_LIMIT, self.0.shell.locate(id));
+        let mut found = stream::iter(inputs.to_vec()).map(locate).buffer_unordered(ASKED_AT_ONCE);
+        let mut by_holder = ByHolder::new();
+        while let Some(found) = found.next().await {
+            let Ok(Some(Located { generation: input, .. })) = found else { continue };
+            // One in the overflow has no holders, and its home was one.
+            let home = input.rare.stowed.as_ref().map(|_| input.id.home);
+            let home = home.filter(|&it| !self.roster(|roster| roster.is_retired(it)));
+            for holder in input.holders.iter().copied().chain(home) {
+                by_holder.entry(holder.node()).or_default().push(input.id);
+            }
+        }
+        join_all(by_holder.iter().map(|(&node, its)| self.0.data.bequeath(node, its, heirs))).await;
+        by_holder
+    }
+
+    /// Puts on disks what any task has lately made from these inputs.
+    pub async fn protect_heirs(&self, inputs: &ByHolder) {
+        join_all(inputs.iter().map(|(&node, its)| self.0.data.protect_heirs(node, its))).await;
     }
 
     /// Puts on disk the copies that repair has brought here, whose forerunners may have been on one.

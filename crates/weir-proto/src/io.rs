@@ -88,6 +88,8 @@ pub enum Input {
     Efforts(std::sync::Arc<str>, Vec<crate::Effort>),
     /// The answer to an [`Effect::Outlast`].
     Outlasted { generation: GenId, is_safe: bool },
+    /// The answer to the [`Effect::Protect`] with this number.
+    Protected(u64),
     /// As `Holding` with no sum, for a part of a generation that no push has brought.
     HoldingRemains(GenId),
     /// A task here waits for this generation's commit. Its home may get an [`Effect::Wanted`].
@@ -149,6 +151,9 @@ pub enum Effect {
     /// This node's copy is not needed. Make sure that the listed ones are as safe, and then send
     /// [`Input::Outlasted`].
     Outlast(GenId),
+    /// Each output is about to free these inputs, of which its task knew nothing. Put it on a disk if one of them is on
+    /// one, and then send [`Input::Protected`] with the number.
+    Protect(u64, Vec<(GenId, Vec<GenId>)>),
     /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
     Fetch(FetchJob),
     /// Fetch the most that any holder has, then send [`Input::HoldingRemains`], even if that is

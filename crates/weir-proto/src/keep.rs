@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::FileRule;
 
-use crate::{Commit, Entry, GenStanding, Generation, Launch, Level, MadeFrom, Name};
+use crate::{Commit, Entry, GenId, GenStanding, Generation, Launch, Level, MadeFrom, Name};
 
 /// Stands between the step and the task in a [`Launch::reader`]. No step that a rule names has one.
 const SEPARATOR: char = ',';
@@ -120,15 +120,24 @@ impl Awaited {
         else {
             return false;
         };
-        let has = |input: MadeFrom| self.output.made_from.binary_search(&input).is_ok();
-        let whole = MadeFrom::new(&self.path, path, kept.id);
-        if has(whole) || kept.state.sum().is_some_and(|sum| has(whole.up_to(sum.bytes))) {
+        if self.is_made_from(kept, path) {
             return true;
         }
         // Nothing says that `kept` went into it.
         let may_be_unused = is_marked || is_cut_short || kept.rare.is_left_out;
         // An output may match the rule of its own inputs.
         rule.any_version && !may_be_unused && *path != self.path && self.came_after(kept)
+    }
+
+    pub fn id(&self) -> GenId {
+        self.output.id
+    }
+
+    /// Whether its task had opened `kept`, which is at `path`, and read all that it has.
+    pub fn is_made_from(&self, kept: &Generation, path: &Name) -> bool {
+        let has = |input: MadeFrom| self.output.made_from.binary_search(&input).is_ok();
+        let whole = MadeFrom::new(&self.path, path, kept.id);
+        has(whole) || kept.state.sum().is_some_and(|sum| has(whole.up_to(sum.bytes)))
     }
 
     /// Whether it was written, and came to its path, after `kept` got its name.

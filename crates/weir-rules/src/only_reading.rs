@@ -14,6 +14,22 @@ impl Pipeline {
         self.outlast_read(step).any(|may_stay| !may_stay)
     }
 
+    /// Whether `step` reads `"until-read"` files that another step reads too.
+    pub fn shares_reading(&self, step: &str) -> bool {
+        self.files
+            .iter()
+            .any(|it| it.keep == Keep::UntilRead && it.is_reader(step) && it.readers.len() > 1)
+    }
+
+    /// Whether the file at `path` goes as soon as a task of `step` has made its result from it.
+    pub fn goes_with(&self, step: &str, path: &[u8]) -> bool {
+        self.file_rule(path).is_some_and(|rule| match self.kept_until(path) {
+            _ if rule.save_to.is_some() => false,
+            Some(output) => self.is_result_of(step, &output),
+            None => rule.keep == Keep::UntilRead && rule.is_reader(step) && rule.readers.len() == 1,
+        })
+    }
+
     fn outlast_read(&self, step: &str) -> impl Iterator<Item = bool> {
         let inputs =
             self.files.iter().filter(move |it| it.keep == Keep::UntilRead && it.is_reader(step));

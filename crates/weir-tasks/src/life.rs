@@ -183,14 +183,12 @@ mod tests {
         let Some(duty) = life.duty() else { return ways.push(past) };
         assert!(past.len() < 21, "it goes in a circle: {past:?}");
         let weighed = (0..32).map(|bits: u8| {
-            let [has_inputs, has_result, lacks_an_output, is_provisional, has_ranks] =
-                [1, 2, 4, 8, 16].map(|it| bits & it > 0);
             Upshot::Weighed(Evidence {
-                has_inputs,
-                has_result,
-                lacks_an_output,
-                is_provisional,
-                has_ranks,
+                has_inputs: bits & 1 > 0,
+                has_result: bits & 2 > 0,
+                lacks_an_output: bits & 4 > 0,
+                is_provisional: bits & 8 > 0,
+                has_ranks: bits & 16 > 0,
             })
         });
         let good = match duty {

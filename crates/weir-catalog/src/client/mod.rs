@@ -17,7 +17,7 @@ pub use self::membership::Membership;
 pub use self::routes::Found;
 use self::routes::Routes;
 pub use self::sizes::Sizes;
-use crate::{GenId, GroupId, Incarnation, Query, Request, RequestId, ShardId};
+use crate::{Effect, GenId, GroupId, Incarnation, Query, Request, RequestId, ShardId};
 use weir_proto::message::{Ask, Body, ToLeader};
 use weir_proto::outbox::Outbox;
 
@@ -89,6 +89,8 @@ pub struct Client {
     /// See [`MOST_ROOT_CHANGES`]. Some may have been answered.
     root_changes: BTreeSet<RequestId>,
     complaints: complaints::Complaints,
+    /// The numbers of the [`Effect::Protect`]s that have not been answered.
+    pub protecting: BTreeSet<u64>,
     next_id: u64,
     warned_at: Duration,
 }
@@ -104,6 +106,7 @@ impl Client {
             shares_for: BTreeMap::new(),
             root_changes: BTreeSet::new(),
             complaints: Default::default(),
+            protecting: BTreeSet::new(),
             warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
@@ -112,6 +115,14 @@ impl Client {
 
     pub fn ask(&mut self, asker: Asker, request: Request) -> RequestId {
         self.enqueue(request.group(), Pending::new(asker, request))
+    }
+
+    /// Gives its number.
+    pub fn protect(&mut self, outputs: Vec<(GenId, Vec<GenId>)>, out: &mut Outbox) -> u64 {
+        self.next_id += 1;
+        self.protecting.insert(self.next_id);
+        out.emit(Effect::Protect(self.next_id, outputs));
+        self.next_id
     }
 
     fn enqueue(&mut self, group: GroupId, pending: Pending) -> RequestId {

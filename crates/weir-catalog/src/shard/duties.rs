@@ -228,6 +228,7 @@ impl Duties {
             // Until then a folder may go by a path that it has left, and so by the wrong rules.
             if !shard.needs_mending() {
                 work.extend(self.prompts.look(shard, views, client, out));
+                self.is_stale = self.prompts.awaits_protection;
             }
             let items = index.kept as usize
                 + index.unfired.len()

@@ -11,7 +11,7 @@ use weir_rules::DirCommit;
 use super::{NAMED_IN_STATS, Shard};
 use crate::client::Client;
 use crate::view::{Moment, Proof, Views};
-use crate::{Awaited, DirId, GenId, Name, Upkeep};
+use crate::{Awaited, DirId, GenId, Name, State, Upkeep};
 use weir_proto::outbox::Outbox;
 
 /// So many outputs that commit between two looks are the start of a burst. Freeing their inputs would take a
@@ -34,6 +34,11 @@ pub(super) struct Prompts {
     firing: BTreeSet<DirId>,
     /// The files whose outputs, at the last look, were committed and did not free them.
     staying: Vec<GenId>,
+    /// The files that an output is to free though it was not made from them, with that output and the number
+    /// of its [`Effect::Protect`](crate::Effect::Protect).
+    protections: BTreeMap<GenId, (GenId, u64)>,
+    /// Whether the last look has left a file for want of that.
+    pub awaits_protection: bool,
 }
 
 impl Prompts {
@@ -55,13 +60,18 @@ impl Prompts {
         shard: &Shard,
         views: &mut Views,
         client: &mut Client,
-        out: &Outbox,
+        out: &mut Outbox,
     ) -> Vec<Upkeep> {
         let rules_version = shard.rules.version;
         if self.rules_version != rules_version {
             *self = Self { rules_version, ..Self::default() };
         }
-        let now = views.moment();
+        let is_kept =
+            |id| shard.generation(id).is_some_and(|it| matches!(it.state, State::Committed(_)));
+        self.protections.retain(|&id, _| is_kept(id));
+        let (now, protecting) = (views.moment(), client.protecting.clone());
+        let mut unprotected = BTreeMap::<GenId, Vec<GenId>>::new();
+        self.awaits_protection = false;
         let mut prove = |since, is_due: &dyn Fn(&mut Proof<'_>) -> bool| {
             let mut proof = Proof::new(views, client, out, since);
             is_due(&mut proof).then(|| proof.holds())
@@ -86,20 +96,30 @@ impl Prompts {
                     let Some(awaited) = awaited else { continue };
                     for kept @ (_, id) in kept {
                         match frees(shard, &awaited, *id) {
-                            true => seeming.borrow_mut().push(kept),
-                            false => staying.borrow_mut().push(*id),
+                            Some(unaware) => seeming.borrow_mut().push((kept, unaware)),
+                            None => staying.borrow_mut().push(*id),
                         }
                     }
                 }
                 true
             });
             let seeming = seeming.into_inner();
-            let outputs = seeming.iter().map(|(name, _)| name).dedup();
+            let outputs = seeming.iter().map(|((name, _), _)| name).dedup();
             if out.now >= self.frees_from + FREEING_LASTS && outputs.count() >= BURST {
                 self.frees_from = out.now + BURST_LASTS;
                 continue;
             }
-            for (name, id) in seeming {
+            for ((name, id), unaware) in seeming {
+                if let Some(output) = unaware {
+                    let asked = self.protections.get(id).filter(|it| it.0 == output);
+                    if asked.is_none() {
+                        unprotected.entry(output).or_default().push(*id);
+                    }
+                    if asked.is_none_or(|(_, number)| protecting.contains(number)) {
+                        self.awaits_protection = true;
+                        continue;
+                    }
+                }
                 let path = dir.join(name);
                 let since = since(earlier.remove(id), &path);
                 // The views are those in which it has just seemed due.
@@ -133,13 +153,22 @@ impl Prompts {
                 self.dirs.insert(dir, (since, path.clone()));
             }
         }
+        if !unprotected.is_empty() {
+            let number = client.protect(Vec::from_iter(unprotected.clone()), out);
+            for (output, inputs) in unprotected {
+                self.protections.extend(inputs.into_iter().map(|id| (id, (output, number))));
+            }
+        }
         work
     }
 }
 
-fn frees(shard: &Shard, output: &Awaited, kept: GenId) -> bool {
-    let Some((kept, path)) = shard.generation(kept).zip(shard.path_of(kept)) else { return false };
-    shard.rules.pipeline.file_rule(&path).is_some_and(|rule| output.frees(&kept, &path, rule))
+/// `None` unless `output` frees `kept`. It then gives the output's id if that was not made from it, so that its task
+/// has not seen to their disks.
+fn frees(shard: &Shard, output: &Awaited, kept: GenId) -> Option<Option<GenId>> {
+    let (kept, path) = shard.generation(kept).zip(shard.path_of(kept))?;
+    let is_freed = output.frees(&kept, &path, shard.rules.pipeline.file_rule(&path)?);
+    is_freed.then(|| (!output.is_made_from(&kept, &path)).then(|| output.id()))
 }
 
 /// Whether a directory's `exit` or `after` rule is met.

@@ -344,6 +344,7 @@ impl Core {
             Input::Outlasted { generation, is_safe } => {
                 self.copies.outlasted(generation, is_safe, out)
             }
+            Input::Protected(number) => _ = self.client.protecting.remove(&number),
             Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
             Input::Want(generation) => out.send(generation.home.node(), Body::Wanted(generation)),
             Input::Efforts(step, efforts) => {

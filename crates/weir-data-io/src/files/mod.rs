@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod file;
+mod heirs;
 mod mend;
 mod overflow;
 mod table;
@@ -40,6 +41,7 @@ pub struct Files {
     pub matched_by: Mutex<HashMap<GenId, Vec<Incarnation>>>,
     pub match_sought: Notify,
     pub marks: Marks,
+    pub heirs: heirs::Heirs,
     table: Table<File>,
     timers: Timers,
 }
@@ -59,6 +61,7 @@ impl Files {
             matched_by,
             match_sought: Notify::new(),
             marks: Marks::default(),
+            heirs: Default::default(),
             table,
             timers,
         }

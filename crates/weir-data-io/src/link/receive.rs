@@ -135,6 +135,8 @@ impl Link {
             | Message::Salvage { .. }
             | Message::PutOnDisk { .. }
             | Message::Verify { .. }
+            | Message::Bequeath { .. }
+            | Message::ProtectHeirs { .. }
             | Message::TakeRemains { .. } => {
                 self.links.users.hear(self, message);
             }

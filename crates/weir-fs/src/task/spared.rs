@@ -31,6 +31,10 @@ pub struct Spared {
     /// Where it has spared any.
     shards: Mutex<BTreeSet<ShardId>>,
     has_missed_input: AtomicBool,
+    /// It has found an input that an earlier run's success would have freed, so it is not redoing that run's work.
+    has_own_input: AtomicBool,
+    /// It has needed the surplus's room before that, and files had been freed.
+    is_in_doubt: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +60,8 @@ impl Spared {
             surplus: Mutex::default(),
             shards: Mutex::default(),
             has_missed_input: false.into(),
+            has_own_input: false.into(),
+            is_in_doubt: false.into(),
         }
     }
 
@@ -107,9 +113,20 @@ impl Spared {
         self.surplus.lock().extend(surplus.into_iter().map(|id| (dir.shard(), id)));
     }
 
-    /// For a task whose file finds no room. It has come as far as to write, so it probably has its inputs.
-    pub fn give_room(&self, node: &Fs<impl Host>) {
-        if self.has_missed_input.load(Relaxed) {
+    /// For a task whose file finds no room. Its earlier outputs go only on evidence that it can make them again.
+    pub async fn give_room(&self, node: &Fs<impl Host>) {
+        if self.has_missed_input.load(Relaxed) || self.surplus.lock().is_empty() {
+            return;
+        }
+        if !self.has_own_input.load(Relaxed)
+            && (self.is_in_doubt.load(Relaxed) || node.may_have_freed().await)
+        {
+            if !self.is_in_doubt.swap(true, Relaxed) {
+                tracing::warn!(
+                    "a repeat waits for the room of the outputs that it has removed, and has not opened any input of its own; \
+                     if they can be made again, stop it, remove them, and run it again"
+                );
+            }
             return;
         }
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
@@ -124,6 +141,12 @@ impl Spared {
     /// For a repeat that has found inputs of its earlier run still there.
     pub fn note_inputs_kept(&self) {
         self.frees_since.store(u64::MAX, Relaxed);
+        self.note_own_input();
+    }
+
+    /// It has opened a file that [goes with](weir_rules::Pipeline::goes_with) its step's work.
+    pub fn note_own_input(&self) {
+        self.has_own_input.store(true, Relaxed);
     }
 
     /// It has been told that something has been freed.
@@ -139,10 +162,11 @@ impl Spared {
     }
 
     /// For a failed attempt that changes nothing more. Its removals stand, as on a disk, unless it has missed an
-    /// input under `keep`.
+    /// input under `keep`, or has stalled before it could tell.
     pub async fn failed(&self, node: &Fs<impl Host>) -> Result<(), Refusal> {
-        let fate = if self.has_missed_input.load(Relaxed) { Fate::ComesBack } else { Fate::Goes };
-        self.settle(node, fate).await
+        let may_lack_input = self.has_missed_input.load(Relaxed)
+            || self.is_in_doubt.load(Relaxed) && !self.has_own_input.load(Relaxed);
+        self.settle(node, if may_lack_input { Fate::ComesBack } else { Fate::Goes }).await
     }
 
     pub async fn succeeded(&self, node: &Fs<impl Host>) -> Result<(), Refusal> {
@@ -211,6 +235,13 @@ impl<H: Host> Fs<H> {
             after = Some(last);
         }
         Ok(())
+    }
+
+    async fn may_have_freed(&self) -> bool {
+        let ask = |shard| self.call(Request::Query(Query::Stats(shard)));
+        let has_none = |it: &Outcome| matches!(it, Outcome::Stats(it) if it.files.freed == 0);
+        let all = try_join_all(self.shards().into_iter().map(ask)).await;
+        !all.is_ok_and(|all| all.iter().all(has_none))
     }
 
     fn may_spare(&self) -> bool {

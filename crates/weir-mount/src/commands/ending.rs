@@ -28,10 +28,13 @@ use crate::commands::{fence, harvest, retry, share};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::run::First;
-use crate::tasks::task::{ENDED_AT_ONCE, TaskReport};
+use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 use crate::tasks::work::Work;
 
 type Files = Vec<Arc<GrowingFile>>;
+
+/// Sealing wakes every file that rests, and logs them all in one entry. A clean task with more commits them one by one.
+const MOST_SEALED: usize = 8192;
 
 pub(super) struct End {
     task: Arc<Parts>,
@@ -119,18 +122,13 @@ impl End {
 
     /// A retired node's task fails as its end is logged, so no check needs to say so.
     async fn check(&mut self) -> Upshot {
-        let Parts { fs, state, run, pid, printed, .. } = &*self.task;
-        let (task, exited_well) = (&self.task, self.end == TaskEnd::Exited(0));
+        let task = &self.task.clone();
+        let Parts { fs, state, run, pid, printed, .. } = &**task;
+        let exited_well = self.end == TaskEnd::Exited(0);
         let is_well = || exited_well && state.failure().is_none();
         state.gate.outlast_abandoned().await;
         if run.kin.head.is_none() && run.kin.shut() && is_well() {
-            match fs.node.close_ranks(run.task).await {
-                Ok(harvest) => {
-                    harvest::take_over(fs, state, self.found.harvest.insert(harvest)).await
-                }
-                Err(Refusal::Invalid(cause)) => state.fail(&cause),
-                Err(refusal) => state.fail(&format!("was counted as lost: {refusal}")),
-            }
+            self.found.harvest = harvest::gather(fs, state, run.task).await;
         }
         if exited_well {
             self.await_closes().await;
@@ -166,20 +164,47 @@ impl End {
         // Its other files must not commit first, since it will be run again. An attempt's never do.
         let is_well = is_well()
             && (state.work().is_some() || !has_failed_file(fs, state, self.growing_files()).await);
-        if is_well && self.found.harvest.is_some() && run.work.is_none() && self.writes_alone() {
-            run.late_work.get_or_init(|| Work::of_nothing(run.task, run.step.clone()));
-        }
         (self.found.lent, self.found.redirected) = (redirected.own.clone(), redirected);
-        upshot(is_well)
+        upshot(is_well && self.choose_sealing().await)
     }
 
-    /// Whether none of its files waits for another task, so that all can be sealed.
-    fn writes_alone(&self) -> bool {
+    /// Has a task end as an attempt does, if it has ranks, or if a clean retry must not find a part of its outputs
+    /// committed. False if that has failed it.
+    async fn choose_sealing(&mut self) -> bool {
+        let Parts { fs, state, run, .. } = &*self.task;
+        let outputs = || state.growing_files(MOST_SEALED + 1).len() + state.resting_files().len();
+        let is_clean = || {
+            fs.node.pipeline().retries_clean(&run.step) && (1..=MOST_SEALED).contains(&outputs())
+        };
+        if run.work.is_some() {
+            return true;
+        }
+        // The root group hands a lost node's sealed outputs on only for a match, or for a task that has closed its ranks.
+        if self.found.harvest.is_none() && is_clean() && self.unsealable().is_none() {
+            self.found.harvest = harvest::gather(fs, state, run.task).await;
+        }
+        let Some(harvest) = &self.found.harvest else { return state.failure().is_none() };
+        match self.unsealable() {
+            None => _ = run.late_work.set(Work::of_nothing(run.task, run.step.clone())),
+            Some(_) if harvest.sealed.is_empty() => {}
+            Some(why) => state
+                .fail(&format!("wrote {why}, so it cannot commit together with its ranks' files")),
+        }
+        state.failure().is_none()
+    }
+
+    /// One of its files that waits for another task, and why.
+    fn unsealable(&self) -> Option<String> {
         let pipeline = self.task.fs.node.pipeline();
-        self.growing_files().iter().filter(|it| !it.is_deleted()).all(|growing| {
-            let commit = pipeline.file_rule(&growing.named.path()).map(|rule| &rule.commit);
-            !growing.is_shared()
-                && !matches!(commit, Some(FileCommit::After(_) | FileCommit::Closes(2..)))
+        self.growing_files().iter().filter(|it| !it.is_deleted()).find_map(|growing| {
+            let path = growing.named.path();
+            let why = match pipeline.file_rule(&path).map(|rule| &rule.commit) {
+                _ if growing.is_shared() => "which another task writes too",
+                Some(FileCommit::After(_)) => "whose rule says `after`",
+                Some(FileCommit::Closes(2..)) => "whose rule says `closes`",
+                _ => return None,
+            };
+            Some(format!("{path}, {why}"))
         })
     }
 
@@ -271,7 +296,10 @@ impl End {
             return Upshot::Failed;
         }
         found.redirected.log_sharing(fs, state).await;
-        found.unfinished.append(&mut found.redirected.own);
+        // What a rank has printed into its head's file stands or falls with the head.
+        let is_heads =
+            |it: &TaskState| it.identity.task.is_some() && it.identity.task == run.kin.head;
+        found.unfinished.extend(found.redirected.own.drain(..).filter(|it| !it.has_task(is_heads)));
         let has_inputs = !found.read.is_empty();
         let (is_branch, has_ranks) = (run.kin.head.is_some(), found.harvest.is_some());
         let mut lacks_an_output = !state.failed_borrowed().is_empty()
@@ -444,7 +472,9 @@ impl End {
         let of_ranks =
             OptionFuture::from(of_ranks).await.and_then(Result::err).map(|it| it.to_string());
         let own = match self.outputs() {
-            Some(outputs) => outputs.commit(state.has_kin()).await.err(),
+            Some(outputs) => {
+                outputs.commit(state.has_kin() || self.found.harvest.is_some()).await.err()
+            }
             None => {
                 let told = fs.node.tell_queue(&run.step, QueueOp::Committed(run.task, None)).await;
                 told.err().map(|it| it.to_string())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
-use weir_core::{GenId, Harvest, MadeFrom, Name, Refusal, Request, Sealed, ShardOp};
+use weir_core::{GenId, Harvest, MadeFrom, Name, Refusal, Request, Sealed, ShardOp, TaskId};
 use weir_fs::Host as _;
 
 use crate::fs::Fs;
@@ -32,8 +32,21 @@ pub(super) fn sealed_by(task: &TaskState) -> Vec<Sealed> {
     task.work().map(|it| it.sealed.borrow().values().cloned().collect()).unwrap_or_default()
 }
 
+/// For a head whose command has exited 0. Waits until all its ranks have sealed their outputs, or fails it.
+pub(super) async fn gather(fs: &Fs, head: &Arc<TaskState>, id: TaskId) -> Option<Harvest> {
+    match fs.node.close_ranks(id).await {
+        Ok(harvest) => {
+            take_over(fs, head, &harvest).await;
+            return Some(harvest);
+        }
+        Err(Refusal::Invalid(cause)) => head.fail(&cause),
+        Err(refusal) => head.fail(&format!("was counted as lost: {refusal}")),
+    }
+    None
+}
+
 /// Comes before the head's own files end. It has had whatever its ranks have.
-pub(super) async fn take_over(fs: &Fs, head: &Arc<TaskState>, harvest: &Harvest) {
+async fn take_over(fs: &Fs, head: &Arc<TaskState>, harvest: &Harvest) {
     if let Some(mark) = &harvest.mark {
         fs.growing_files.mark_task(head, mark).await;
     }

@@ -69,7 +69,7 @@ pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
 }
 
 /// Comes before a success that frees what the task has `read`. If some of that is on a disk, its outputs go
-/// there too, or a power cut in the next minute would leave neither. The `ended` ones include those that its
+/// there too, and so do its other readers', or a power cut in the next minute would leave neither. The `ended` ones include those that its
 /// shell has opened, and the `sealed` ones those of its ranks.
 pub(super) async fn outlast_inputs(
     fs: &Fs,
@@ -80,8 +80,13 @@ pub(super) async fn outlast_inputs(
 ) {
     let mut committed = state.made.names.lock().files.clone();
     committed.extend(ended.iter().map(|it| it.id));
-    if !(committed.is_empty() && sealed.is_empty()) && fs.node.is_any_on_disk(read.into()).await {
+    let outputs =
+        Vec::from_iter(committed.iter().copied().chain(sealed.iter().map(|it| it.generation)));
+    let is_shared = state.step.as_ref().is_some_and(|step| fs.node.pipeline().shares_reading(step));
+    let shared = fs.node.bequeath(if is_shared { read } else { &[] }, &outputs).await;
+    if (is_shared || !outputs.is_empty()) && state.reads.is_any_on_disk(&fs.node, read).await {
         fs.node.sync_outputs(Vec::from_iter(committed), sealed).await;
+        fs.node.protect_heirs(&shared).await;
     }
 }
 

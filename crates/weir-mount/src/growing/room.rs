@@ -109,8 +109,10 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
             continue;
         }
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
-        for task in short.iter().flat_map(|it| it.writing_tasks()) {
-            task.spared().inspect(|spared| spared.give_room(&table.node));
+        for task in Vec::from_iter(short.iter().flat_map(|it| it.writing_tasks())) {
+            if let Some(spared) = task.spared() {
+                _ = timeout(LOOK_LIMIT, spared.give_room(&table.node)).await;
+            }
         }
         let mut stuck = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
         if moved_at.elapsed() >= TURNS_AFTER && !table.node.has_overflow() && !stuck.is_empty() {

@@ -80,12 +80,16 @@ impl Run {
     }
 
     pub fn note_opened(&self, node: &Node, place: impl FnOnce() -> Place, generation: GenId) {
-        if self.work.is_none() && self.version_at_id.get().is_none() {
+        let has_match = self.work.is_some() || self.version_at_id.get().is_some();
+        if !has_match && self.spared.is_none() {
             return;
         }
         let (pipeline, place) = (node.pipeline(), place());
-        if let Some(rule) =
-            pipeline.file_rule(&place.path).filter(|it| it.keep != Keep::UntilDeleted)
+        let spared = self.spared.as_ref().filter(|_| pipeline.goes_with(&self.step, &place.path));
+        spared.inspect(|it| it.note_own_input());
+        if has_match
+            && let Some(rule) =
+                pipeline.file_rule(&place.path).filter(|it| it.keep != Keep::UntilDeleted)
             && rule.writer.as_deref() != Some(&self.step)
             && self.id.as_ref() != Some(&place.path)
             && !self.share.get().is_some_and(|it| it.has(&place.path))

@@ -385,6 +385,10 @@ impl World {
             Effect::Discard(generation) => {
                 self.update(pid, generation, |file, cx| file.discard(cx))?
             }
+            // A simulated power cut is not judged by what was made from a freed file.
+            Effect::Protect(number, _) => self.spawn(pid, async move |server| {
+                server.sim.world().input(server.pid, weir_core::Input::Protected(number))
+            }),
             Effect::Outlast(generation) => {
                 self.spawn(pid, async move |server| server.outlast(generation).await)
             }

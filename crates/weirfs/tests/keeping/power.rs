@@ -77,7 +77,7 @@ fn and_if_it_commits_after_its_task() {
 }
 
 /// The tasks, each with its step and line, make `out` and free `raw`.
-fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
+fn leaves_the_output(rule: &str, tasks: &[(&str, &str)]) {
     let cluster = Cluster::start(
         WEIR,
         &format!(
@@ -89,18 +89,17 @@ fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
     wait_freed(&cluster, "raw");
     cluster.kill_together(&[0, 1, 2]);
     cluster.weir(&["up"]).succeeds();
-    let read = cluster.task(2, "check", "cat out").wait();
-    weir_testkit::known_error("power-cut-after-a-freeing-takes-both", &read, "Input/output error");
+    assert_eq!(read(&cluster, "out"), "sky\n");
 }
 
 #[test]
 fn and_if_the_input_was_synced_after_the_first_of_two_readers() {
     let tasks = [("first", "cat raw > out"), ("second", "sync raw; cat raw")];
-    is_known_to_lose_both("readers = ['first', 'second'], keep = 'until-read'", &tasks);
+    leaves_the_output("readers = ['first', 'second'], keep = 'until-read'", &tasks);
 }
 
 #[test]
 fn and_if_a_later_steps_output_frees_it() {
     let tasks = [("r", "sync raw; cat raw > half"), ("image", "cat half > out")];
-    is_known_to_lose_both("keep = { until = 'out', any_version = true }", &tasks);
+    leaves_the_output("keep = { until = 'out', any_version = true }", &tasks);
 }

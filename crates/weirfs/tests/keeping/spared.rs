@@ -247,3 +247,26 @@ fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs()
     cluster.weir(&["salvage", "--restore", "out"]).succeeds();
     assert_eq!(cluster.task(0, "look", "wc -c < out").succeeds().trim(), "4194306");
 }
+
+#[test]
+fn a_repeat_that_fills_its_node_keeps_its_output_until_it_has_found_an_input() {
+    let rules = "steps.r.sink = true
+        files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
+    let job = |line: &str| {
+        std::fs::write(cluster.scratch().join("job"), line).unwrap();
+        cluster.task(1, "r", "rm -f out; . $SCRATCH/job")
+    };
+    for _ in 0..2 {
+        cluster.task(0, "w", "echo sky > raw").succeeds();
+        job("cat raw; head -c 60M /dev/zero > out").succeeds();
+        wait_freed(&cluster, "raw");
+    }
+    let repeat = job("head -c 60M /dev/zero > scratch; cat raw");
+    wait_until("its stall", || cluster.logs().contains("has not opened any input of its own"));
+    repeat.signal(weir_testkit::Signal::TERM);
+    repeat.fails();
+    cluster.task(0, "w", "rm scratch").succeeds();
+    cluster.weir(&["salvage", "--restore", "out"]).succeeds();
+    assert_eq!(read(&cluster, "out | wc -c"), format!("{}\n", 60 << 20));
+}

@@ -151,3 +151,22 @@ fn a_task_is_no_retry_of_one_that_still_ran_when_it_started() {
     assert_eq!(resumed(remover).succeeds(), "paused\nf\n");
     assert_eq!(cluster.state(1, "f"), None);
 }
+
+/// The node is struck as soon as one row has committed, which is mostly before the last has.
+#[test]
+fn a_clean_task_whose_node_dies_among_its_commits_has_succeeded_with_all_of_them() {
+    let cluster = Cluster::builder(
+        WEIR,
+        "steps.w.retry = 'clean'\nfiles = [{ path = 'curves/*', writer = 'w', readers = ['r'] }]",
+    )
+    .nodes(4)
+    .start();
+    let line =
+        format!("mkdir curves; for n in {{1..600}}; do echo tuesday >> curves/$n; done; {PAUSE}");
+    let _lost = resumed(paused(named(&cluster, 3, "w", "tuesday", &line)));
+    cluster.task(1, "r", "read -r < curves/1").succeeds();
+    cluster.kill(3);
+    let rows = cluster.task(1, "r", "cat curves/{1..600}").succeeds();
+    assert_eq!(rows, "tuesday\n".repeat(600));
+    wait_until("its success to stand", || (step(&cluster, "w").1, awaited(&cluster)) == (1, 0));
+}

@@ -6,6 +6,25 @@ use crate::*;
 
 const CHUNKS: usize = 20;
 
+/// How many of each kind have been answered.
+fn requests(cluster: &Cluster) -> BTreeMap<String, usize> {
+    let log = cluster.logs();
+    let requests = log.lines().filter_map(|line| line.split_once("asker=Shell request="));
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (_, request) in requests {
+        let words = request.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+        let kind = match Vec::from_iter(words)[..] {
+            ["Shard", _, kind, ..]
+            | ["Root", "Queue", _, kind, ..]
+            | ["Query", "Queue", kind, ..] => kind,
+            ["Query", "Saving", _, kind, ..] | [_, kind, ..] => kind,
+            _ => continue,
+        };
+        *counts.entry(kind.into()).or_default() += 1;
+    }
+    counts
+}
+
 #[test]
 fn a_first_attempt_asks_for_no_leftovers_and_syncs_each_directory_once() {
     let rules = RULES
@@ -20,25 +39,27 @@ fn a_first_attempt_asks_for_no_leftovers_and_syncs_each_directory_once() {
     let mut command = work(&cluster, 1, "cal", RAW, 1);
     command.args(["cp", "{}", "{mount}/cal/{1}/{2}.vis"]);
     exits(cluster.spawn(command), 0);
-    let log = cluster.logs();
-    let requests = log.lines().filter_map(|line| line.split_once("asker=Shell request="));
-    let mut counts = BTreeMap::<_, usize>::new();
-    for (_, request) in requests {
-        let words = request.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
-        let kind = match Vec::from_iter(words)[..] {
-            ["Shard", _, kind, ..]
-            | ["Root", "Queue", _, kind, ..]
-            | ["Query", "Queue", kind, ..] => kind,
-            ["Query", "Saving", _, kind, ..] | [_, kind, ..] => kind,
-            _ => continue,
-        };
-        *counts.entry(kind).or_default() += 1;
-    }
+    let counts = requests(&cluster);
     // Ingest, the scout and the worker's start make a few of their own, and the scout's reports share entries by chance.
-    let each = |kind| counts.get(kind).map_or(0, |count| count / CHUNKS);
+    let each = |kind: &str| counts.get(kind).map_or(0, |count| count / CHUNKS);
     assert_eq!(["LeftBy", "SideInputs", "MadeFrom"].map(each), [0; 3], "{counts:?}");
     assert_eq!(["StartTask", "EndTask", "Committed"].map(each), [1; 3], "{counts:?}");
     assert!(each("Sync") <= 5 + 1, "{counts:?}");
+}
+
+#[test]
+fn a_task_that_frees_what_it_has_read_does_not_ask_the_catalog_about_each_input() {
+    let rules = "files = [
+        { path = 'in/*', writer = 'w', readers = ['r'], keep = 'until-read' },
+        { path = 'out', writer = 'r' },
+    ]";
+    let cluster =
+        Cluster::builder(WEIR, rules).env("WEIR_LOG", "warn,weir_catalog::client=trace").start();
+    cluster.task(0, "w", "mkdir in; echo sky | tee in/{1..600}").succeeds();
+    cluster.task(1, "r", "cat in/{1..600} > out").succeeds();
+    // It asks about those whose holders are slow to answer, which on a busy machine may be many.
+    let counts = requests(&cluster);
+    assert!(counts.get("Sample").is_none_or(|&count| count < 600), "{counts:?}");
 }
 
 #[test]

@@ -301,3 +301,41 @@ fn a_worker_runs_mpirun_again_without_a_node_that_is_killed() {
     assert!(said.contains("had a rank on n3, and that node was lost"), "{said}");
     assert_eq!(read(&cluster, 1, "img/*"), "a\nb\n2\n".repeat(3));
 }
+
+#[test]
+fn a_task_with_a_file_that_waits_for_another_fails_and_publishes_nothing() {
+    let rules = "files = [
+        { path = 'late', writer = 'image', commit.after = 'flag' },
+        { path = 'twice', writer = 'image', commit.closes = 2 },
+        { path = 'flag', writer = 'flagger' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    let other =
+        cluster.task(0, "other", &format!("{RANK}echo other >> log; note logged; await go"));
+    await_notes(&cluster, "logged", 1);
+    for (file, why) in
+        [("late", "says `after`"), ("twice", "says `closes`"), ("log", "task writes too")]
+    {
+        let line = format!("rank 1 'echo 1 > {file}.plane'; echo 1 > {file}.own; echo 1 >> {file}");
+        head(&cluster, &line)
+            .fails_with(&format!("{why}, so it cannot commit together with its ranks' files"));
+        assert_eq!(states(&cluster, &format!("{file}.plane {file}.own")), ["failed"; 2]);
+    }
+    release(&cluster, "go");
+    other.wait();
+}
+
+#[test]
+fn one_that_prints_into_its_tasks_file_frees_its_input_with_that() {
+    let rules = "files = [
+        { path = 'in', writer = 'cal', readers = ['image'], keep = 'until-read' },
+        { path = 'out', writer = 'image' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "cal", "echo sky > in").succeeds();
+    head(&cluster, "rank 0 'cat in' > out; exit 1").fails();
+    assert!(!weir_testkit::operator::is_freed(&cluster, "in"));
+    head(&cluster, "rank 0 'cat in' > out").succeeds();
+    wait_until("the freeing", || weir_testkit::operator::is_freed(&cluster, "in"));
+    assert_eq!(read(&cluster, 1, "out"), "sky\n");
+}

@@ -243,6 +243,9 @@ impl Opening<'_> {
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
         let coverage = counts.then(|| call.process().task.reads.open(id, size)).flatten();
+        if let Some(node) = self.node.filter(|_| counts) {
+            call.process().task.reads.note_path(id, node.named.path());
+        }
         let coverage = coverage.map_or_else(OnceLock::new, OnceLock::from);
         Reader { coverage, ..self.unnoted_reader(reading, (shape, size), pace, rule) }
     }
