@@ -1,4 +1,4 @@
-// The programs of run.py. They make ordinary file calls and do no work, so what is measured is weir.
+// The programs of attempts.py. They make ordinary file calls and do no work, so what is measured is weir.
 //
 //   steps ingest    MOUNT CHUNK SCANS LOG START SECONDS PERIOD   writes one chunk of each scan, on time
 //   steps calibrate MOUNT CHUNK SCANS LOG [SCAN]                 copies it as it grows

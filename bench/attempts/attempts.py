@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What a task for each chunk costs, on local nodes. It needs `cc`, and cores on which nothing else runs.
 
-    taskset -c 0-7 bench/attempts/run.py target/release/weir work
+    taskset -c 0-7 bench/attempts/attempts.py target/release/weir work
 
 `work` calibrates each chunk of 100 KB in an attempt of `weir work`, and `run` in tasks that last all night.
 `true` and `output` run 1,600 attempts that do nothing, or write two bytes.
