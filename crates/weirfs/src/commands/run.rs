@@ -302,8 +302,8 @@ fn run_task(
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
     let helpers = Helpers::new(args.daemons.clone());
-    let last_words = LastWords::attach(&mut command, args.each.is_some());
-    let (mut ending, reaped, signals) = match supervise(command, helpers, server) {
+    let (last_words, streams) = LastWords::attach(args.each.is_some());
+    let (mut ending, reaped, signals) = match supervise(&command, streams, helpers, server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
             let grace = in_slurm.map_or(grace, |_| grace.max(signals.cancellation_due()));
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));

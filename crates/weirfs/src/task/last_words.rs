@@ -17,6 +17,7 @@ use rustix::stdio::{stderr, stdout};
 use weir_core::{MOST_LAST_WORDS, Name};
 
 use super::Ending;
+use super::spawn::Streams;
 
 /// The status with which a program reports one.
 const WRITE_ERROR: i32 = 1;
@@ -39,20 +40,22 @@ pub struct Relay {
 }
 
 impl LastWords {
-    /// Comes before `command` is started.
-    pub fn attach(command: &mut Command, has_worker: bool) -> Self {
+    /// Comes before the command is started, with the streams that this gives.
+    pub fn attach(has_worker: bool) -> (Self, Streams) {
         // In a mount, it matters which process reads or writes it.
         let is_outside = fstatfs(stderr()).is_ok_and(|it| it.f_type != libc::FUSE_SUPER_MAGIC);
-        match is_outside.then(|| fstat(stderr())) {
-            Some(Ok(_)) if has_worker => Self::relay(command).unwrap_or(Self::Unknown),
+        let mut streams = Streams::default();
+        let own = match is_outside.then(|| fstat(stderr())) {
+            Some(Ok(_)) if has_worker => Self::relay(&mut streams).unwrap_or(Self::Unknown),
             Some(Ok(it)) if FileType::from_raw_mode(it.st_mode).is_file() => {
                 Self::InFile(it.st_size as u64)
             }
             _ => Self::Unknown,
-        }
+        };
+        (own, streams)
     }
 
-    fn relay(command: &mut Command) -> io::Result<Self> {
+    fn relay(streams: &mut Streams) -> io::Result<Self> {
         let ((pipe, errors), (stopped, stop)) = (io::pipe()?, io::pipe()?);
         let file = |stream| fstat(stream).map(|it| (it.st_dev, it.st_ino));
         // Lines that go to one place keep their order.
@@ -64,12 +67,11 @@ impl LastWords {
         let thread = std::thread::Builder::new().spawn(move || relay.run(&stopped));
         mask.thread_set_mask()?;
         let thread = thread?;
-        command.stderr(errors);
-        output.map(|output| command.stdout(output));
+        *streams = Streams { output, errors: Some(errors) };
         Ok(Self::Relayed(thread, stop))
     }
 
-    /// Comes once the command has ended, and has been dropped. All that it wrote has then been passed on.
+    /// Comes once the command has ended. All that it wrote has then been passed on.
     /// If its output could not be, its success becomes a failure, since the pipe has hidden that error from it.
     pub fn finish(self, ending: &mut Ending) -> Option<Name> {
         let has_failed = *ending != Ending::Exited(0);

@@ -14,6 +14,7 @@ pub mod run_name;
 pub mod runner;
 pub mod setting;
 pub mod sight;
+mod spawn;
 pub mod supervise;
 pub mod worker;
 

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -12,12 +11,11 @@ use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::Pid;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{
-    WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
-};
+use rustix::process::{WaitOptions, getpid, set_child_subreaper, wait};
 
 use super::feeding::{Watch, is_from_watch, may_be_fed};
 use super::helpers::Helpers;
+use super::spawn::{Streams, spawn};
 use super::{Ending, Passed};
 
 /// Signals that ask a program to stop. A task that was passed one has failed.
@@ -126,7 +124,8 @@ pub trait Attendant: AsFd {
 /// Starts `command` and returns when it has failed, or when it and its `helpers` have ended. Any other thread
 /// of the process must have blocked all signals.
 pub fn supervise(
-    mut command: Command,
+    command: &Command,
+    streams: Streams,
     helpers: Helpers,
     server: &mut impl Attendant,
 ) -> io::Result<(Supervised, Signals)> {
@@ -140,25 +139,15 @@ pub fn supervise(
     unsafe { nix::sys::signal::signal(Signal::SIGCHLD, nix::sys::signal::SigHandler::SigDfl) }?;
     let signals = SignalFd::with_flags(&watched, SfdFlags::SFD_CLOEXEC)?;
     let inherited = watched.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let supervisor = getpid();
-    let prepare = move || {
-        // An orphan would go on writing outside any task.
-        set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-        if getppid() != Some(supervisor) {
-            return Err(io::ErrorKind::Interrupted.into());
-        }
-        Ok(inherited.thread_set_mask()?)
-    };
     let may_be_fed = server.asks_if_fed() && may_be_fed();
     let watch = may_be_fed.then(Watch::begin).flatten();
     if may_be_fed && watch.is_none() {
         server.fed();
     }
-    // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
-    let child = unsafe { command.pre_exec(prepare) }.spawn();
+    let child = spawn(command, streams, inherited);
     let mut signals = Signals { pending: signals, inherited, continued_at: None };
     let supervised = child.and_then(|child| {
-        relay(&mut signals, Pid::from_raw(child.id() as i32), helpers, watch, server)
+        relay(&mut signals, Pid::from_raw(child.as_raw_pid()), helpers, watch, server)
     });
     if supervised.is_err() {
         inherited.thread_set_mask()?;

@@ -62,6 +62,25 @@ fn a_task_that_frees_what_it_has_read_does_not_ask_the_catalog_about_each_input(
     assert!(counts.get("Sample").is_none_or(|&count| count < 600), "{counts:?}");
 }
 
+/// After a fork, the parent takes a fault for each page that it writes.
+#[test]
+fn a_command_is_started_without_a_copy_of_its_runner() {
+    let cluster = start("");
+    ingest(&cluster, 0, "1/{1..30}");
+    finish(&cluster, "ingest");
+    let mut command = work(&cluster, 1, "cal", RAW, 1);
+    let line = "note faults $PPID $(cut -d ' ' -f 10 /proc/$PPID/stat)";
+    command.args(["bash", "-ec", &format!("{PRELUDE}{line}"), "-", "{}", "{1}", "{2}"]);
+    exits(cluster.spawn(command), 0);
+    let (mut last, mut each) = (BTreeMap::new(), Vec::new());
+    for note in await_notes(&cluster, "faults", 30) {
+        let (runner, faults) = note.split_once(' ').unwrap();
+        let faults = faults.parse::<u64>().unwrap();
+        each.extend(last.insert(runner.to_owned(), faults).map(|before| faults - before));
+    }
+    assert!(each.iter().any(|&faults| faults < 5), "{each:?}");
+}
+
 #[test]
 fn attempts_share_a_process_until_one_fails_or_leaves_a_daemon() {
     let cluster = start("");
