@@ -35,5 +35,5 @@ An input that stays for want of a result gets a note in its list of readers that
 
 ## Not done
 
-A [moved ticket](bugs/moved-ticket-frees-a-failed-attempts-input.md) and a [file that fills under its task](bugs/full-file-frees-a-failed-tasks-input.md) are as before.
+A [moved ticket](bugs/moved-ticket-frees-a-failed-attempts-input.md) is as before.
 So is a full disk, in a [power cut after a freeing](bugs/power-cut-after-a-freeing-takes-both.md).

@@ -886,7 +886,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output | `crash-takes-a-printed-output-and-its-freed-input`, `power-cut-takes-a-redirected-output-and-its-input` |
 | [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) | Workers gave 0 though the rows that their attempts printed were lost | `teed-log-repeats-a-workers-finished-matches` |
 | [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
-| [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) **(open)** | A file that committed at its size freed the input of a loop's failed task |  |
+| [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) | A file that committed at its size freed the input of a loop's failed task |  |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
 | [awaited-file-frees-itself](awaited-file-frees-itself.md) | Under `any_version`, the awaited file freed itself |  |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |

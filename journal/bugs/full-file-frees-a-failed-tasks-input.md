@@ -6,14 +6,11 @@
 
 **Cause.** [The inputs of a task that has only inherited a file](look-frees-the-input-of-half-an-output.md) were held back only if that file had been closed. A `bytes` rule commits with the file still open.
 
-**Fix.** They are also held back if the task has failed, or has ended with no success logged.
+**Fix.** At first they were also held back if the task had failed, or had ended with no success logged. One that was still running when the file filled freed its inputs then, even if it later failed.
+Now every such task's inputs wait for its success, which deleted that condition. It had been put off because [a quick consumer](quick-consumer-leaves-an-until-input-for-ever.md) that removes the output first leaves them for good. That is the safe answer of the two.
 
-**Open.** A task that is still running when the file fills frees its inputs then, as if it had opened the file itself, even if it later fails. The manual promises that they stay until it has succeeded.
-To wait for that success would leave the inputs for good wherever [a quick consumer](quick-consumer-leaves-an-until-input-for-ever.md) removes the output first.
+**Tests.** `keeping loops::a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed`, which failed without the first fix, and the next, which was a marked test.
 
-**Test.** `keeping loops::a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed`, which failed without the fix.
-`open commits::a_file_that_fills_under_a_task_frees_no_input_if_that_task_then_fails` is marked as known to fail.
-
-Independent testing of the fix ran 11 kinds of loop under bash and dash, with and without `any_version`. Only the inputs of failed or killed tasks stayed that 0.10.0 had freed, and a retry in the loop freed those.
+Independent testing of the first fix ran 11 kinds of loop under bash and dash, with and without `any_version`. Only the inputs of failed or killed tasks stayed that 0.10.0 had freed, and a retry in the loop freed those.
 
 **Cost.** A failed task's inputs stay until they are removed. Under `any_version`, that file frees nothing, as with one that commits at its close.

@@ -189,11 +189,10 @@ impl GrowingFile {
                     table.protect_companions(&task, self.id).await;
                 }
             }
-            // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.
+            // A file that a shell has opened for it can commit before it has ended, or though it has failed.
             if let Some(run) = task.run.as_ref().filter(|it| !it.has_succeeded.load(Relaxed))
                 && is_awaited
                 && !self.has_task(|it| it.key == task.key)
-                && (closed.is_some() || task.is_over() || task.failure().is_some())
             {
                 is_withheld |= run.withheld.add(self.id, &mut inputs, written_at);
             }

@@ -1,5 +1,5 @@
-//! What a task's outputs are to free once it has succeeded. These have committed for the close of a shell that had
-//! opened them, so it may not have been done with their inputs.
+//! What a task's outputs are to free once it has succeeded. A shell had opened these, and they have committed
+//! for its close or their size, so the task may not have been done with their inputs.
 
 use parking_lot::Mutex;
 use weir_core::{GenId, MadeFrom, Refusal};

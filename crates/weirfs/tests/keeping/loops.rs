@@ -112,3 +112,24 @@ fn a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed() {
         assert_eq!(read(&cluster, "sum raw/b"), "sky\nssky\nsky\n", "{end}");
     }
 }
+
+#[test]
+fn nor_of_one_that_fails_after_it_has_filled() {
+    for status in [3, 0] {
+        let cluster = start(UNTIL, ", commit.bytes = 4", "");
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let task = format!("sh -c 'cat raw/a; read -r go; exit {status}'");
+        let job = cluster
+            .shell(1, &format!("{{ $WEIR run --node n2 --step cal -- {task}; true; }} > cal/a"));
+        cluster.wait_state(1, "cal/a", "committed");
+        cluster.task(0, "ingest", "echo sky > raw/b").succeeds();
+        cluster.task(0, "cal", "cat raw/b > cal/b").succeeds();
+        wait_freed(&cluster, "raw/b");
+        assert!(!is_freed(&cluster, "raw/a"));
+        assert_eq!(resumed(job).wait().status.code(), Some(status));
+        match status {
+            0 => wait_freed(&cluster, "raw/a"),
+            _ => assert_eq!(read(&cluster, "raw/a"), "sky\n"),
+        }
+    }
+}

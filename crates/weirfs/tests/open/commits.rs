@@ -123,23 +123,6 @@ fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had
 }
 
 #[test]
-fn a_file_that_fills_under_a_task_frees_no_input_if_that_task_then_fails() {
-    let rules =
-        "files = [{ path = 'raw', writer = 'ingest', readers = ['cal'], keep.until = 'sum' },
-        { path = 'sum', writer = 'cal', commit.bytes = 4 }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "ingest", "echo sky >raw").succeeds();
-    let line =
-        "{ $WEIR run --node n2 --step cal -- sh -c 'cat raw; read -r go; exit 3'; true; } >sum";
-    let job = cluster.shell(1, line);
-    cluster.wait_state(1, "sum", "committed");
-    let is_gone = poll(Duration::from_secs(60), || is_freed(&cluster, "raw").then_some(()));
-    assert_eq!(resumed(job).wait().status.code(), Some(3));
-    let answers = Answers { right: false, wrong: true };
-    known_bug("full-file-frees-a-failed-tasks-input", is_gone.is_some(), answers);
-}
-
-#[test]
 fn a_program_that_closes_its_flag_as_it_fails_commits_nothing_that_waits_for_that() {
     let rules = "files = [{ path = 'a', commit.after = 'flag' }, { path = 'flag', writer = 'w', commit = 'close' }]";
     let cluster = Cluster::start(WEIR, rules);
