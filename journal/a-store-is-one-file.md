@@ -19,6 +19,6 @@ weir used to infer from a program's calls which folders were stores, and when th
 - `weir accept` refuses a failed version that has a last one, which it would destroy.
 - An attempt that only removed names, and loses its node just after its logged success, leaves the store failed. That is the safe answer: no file carries its success to the shard.
 
-## Still to do
+## Folders that are not declared
 
-An undeclared `mkdir` is not yet refused, so the inference remains for folders that file rules match, with its bugs.
+They are [refused](declaring-folders.md).

@@ -262,3 +262,29 @@ A tester who had written none of them read each beside its predecessor.
 | The outside check's load of ranks | The change was right, since a task's own `"close"` file is promised to commit at its close. That case was left with no test, and is now `work ranks::the_tasks_own_file_stays_whole…` |
 | `a_task_fails_for_such_a_lock_though_it_uses_no_name` | It was less strict. **Restored** beside it, as `two_such_holders_that_no_look_finds…`, which demands `ESTALE` for the second holder and that never both succeed |
 | `so_does_slurms_however_late…` | Its predecessor's case is **restored** as `a_command_that_alone_is_signalled…`, with the same answer and a plain folder's. The first still holds its last signal back for only 2 s of the 30 |
+
+## Tests of inferred stores
+
+[That inference has gone](declaring-folders.md). No second reader has checked these changes yet. Tests that only got `separate = true` or `store = true` in their rules, or the store's writer as their step, are not listed.
+
+| Tests | Change |
+|---|---|
+| `saving edits`: a removal by a task that fails, is lost or still runs, or outside a task (seven tests) | They demanded that the name leave the copy. They now demand that the copy stay the last whole version |
+| `saving edits`: `a_remover_can_wait…`, `what_any_failed_attempt_deleted…`, `and_one_that_is_changed_outside_weir_run` | Gone with their code. A declared store refuses each, as `stores` tests |
+| `saving folders`: `a_version_that_is_replaced…` and `a_large_folder_that_replaces…`; the cases with an outage of two tests in `saving contents` | **Less strict.** They no longer demand that a version which was replaced before it was saved is set aside |
+| `saving folders`: `what_a_task_deletes…` and `a_store_that_is_made_again…`; those two of `contents` without an outage | They wait for the first version's copy, and then demand that all of it is set aside |
+| `saving folders::a_file_that_is_cut_short_on_two_nights…`; `keeping`: `a_store_keeps_the_copy_that_its_own_maker…`, `two_names_of_one_folder…`; `names::a_freed_file_is_saved_when_its_folder_is_renamed_within_a_product` | Gone with their code: a store's files have no rules, notes, copies or freeing of their own |
+| `saving folders::a_file_that_its_task_renamed_and_back…`; the cases in `names` and `parked` with `is_separate` false; `parked::its_copy_is_found…` | The half about a store has gone with its code. The half about separate files is unchanged |
+| `saving keeping::a_store_keeps_its_whole_copy…` | It demands the last committed version, and not the task's edits |
+| `saving proofs::a_wait_mends…` | It demands an error for each kind of difference, and a true copy after the next version |
+| `saving targets::rules_that_go_back…` | **Less strict.** An unchanged store may be set aside and saved again |
+| `saving nights`: `a_wait_with_no_path_fails…` | It demands that there is no copy, and that a wait for the store fails |
+| `saving nights::no_copy_is_confirmed_that_an_earlier_releases_rules_have_mixed` | Gone, since no test can make such a folder now. `saving upgrade` has an extra name in a stored folder's copy, but **not under two names of one `save_to`** |
+| `saving upgrade::a_stored_rule_for_any_depth…` | It converts the folder before its second removal |
+| `saving model` | Its products are declared stores. The seeds and draws are unchanged |
+| `firing stores`: a reader's own folder, its try at a lock file, a staged folder behind a link, a link above a scan, a link inside a store | They demanded no wait, or a wait by inference, and have gone with that code. `a_link_to_a_file_to_a_ruled_folder…` has the links that still hold no reader |
+| `firing stores`: the two tests of adding to a fired set | The case of `*.ms` has gone, and that of `*.ms/**` is unchanged |
+| `firing members::a_removed_draft…` | It demands the opposite, which is the safe answer |
+| The simulator's check that a directory fires | It allows a hold for a removed failed file of any name, and not only for `*.vis` |
+| The rules' `a_later_separate_rule…`; `open saving::a_whole_store_is_confirmed_after_a_restart…` | Gone with their code |
+| The outside check's `Product` and `Mirror` | They use declared stores. After a removal that makes no version, `Mirror` restores the store before it compares |

@@ -82,7 +82,7 @@ def kept_past_its_output(entries: list[Json]) -> None:
 
 
 def thinned(entries: list[Json]) -> Json:
-    return find(entries, "Mirror", lambda story: "thinned" in story.facts["way"]).all("copy")[0]
+    return find(entries, "Mirror", lambda story: story.facts["way"] == "thinned" and story.all("remover")[0]["rc"] == 0).all("copy")[0]
 
 
 def removal_left_in_a_copy(entries: list[Json]) -> None:

@@ -127,7 +127,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [older-attempt-overwrites-its-repeat](older-attempt-overwrites-its-repeat.md) | An older attempt overwrote its repeat's result |  |
 | [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) | A temporary name fired a directory |  |
 | [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) | Last night's output freed tonight's input |  |
-| [wait-ends-during-retry](wait-ends-during-retry.md) **(open)** | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
+| [wait-ends-during-retry](wait-ends-during-retry.md) | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
 | [wait-for-retries-gives-up-early](wait-for-retries-gives-up-early.md) | `--wait-for-retries` gave up between two retries |  |
 | [wait-passes-folder-being-written](wait-passes-folder-being-written.md) | A folder that was being filled counted as whole |  |
 | [wait-passes-symlink](wait-passes-symlink.md) | A link counted as committed |  |
@@ -664,11 +664,11 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
 | [directory-writer-is-no-source-of-its-files](directory-writer-is-no-source-of-its-files.md) | Workers ended while their matches' directory was still being filled |  |
 | [folder-moved-aside-ends-its-readers-wait-with-0](folder-moved-aside-ends-its-readers-wait-with-0.md) **(open)** | A folder that was moved aside ended its readers' waits with nothing |  |
-| [fortran-reader-creates-a-stores-missing-file](fortran-reader-creates-a-stores-missing-file.md) **(open)** | A Fortran reader creates a store's missing file |  |
+| [fortran-reader-creates-a-stores-missing-file](fortran-reader-creates-a-stores-missing-file.md) | A Fortran reader creates a store's missing file |  |
 | [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
 | [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [just-closed-file-is-lost-by-three-more-routes](just-closed-file-is-lost-by-three-more-routes.md) **(open)** | A file that had just been closed was lost by three more routes |  |
-| [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file`, `read-write-lock-shows-half-a-stores-file`, `lock-shows-half-by-two-more-routes` |
+| [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file`, `read-write-lock-shows-half-a-stores-file`, `lock-shows-half-by-two-more-routes` |
 | [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) | Anybody's look fired a directory on half of its members |  |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
@@ -684,19 +684,19 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
 | [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) | A wait that names the top of the mount passes over failed files | `wait-saved-for-the-mount-waits-for-inputs` |
 | [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) **(open)** | A forced salvage mixed two versions of a folder |  |
-| [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
+| [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) | `weir down` waits for a task that it holds up |  |
 | [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
 | [salvage-to-standard-output-drops-the-mark](salvage-to-standard-output-drops-the-mark.md) | A salvage to standard output drops a mark |  |
 | [sibling-passes-for-a-failed-tasks-retry](sibling-passes-for-a-failed-tasks-retry.md) **(open)** | Another task passes for a failed task's retry, and its half store is confirmed |  |
 | [upgraded-retries-line-drops-its-output](upgraded-retries-line-drops-its-output.md) | The line for a task that failed before an upgrade drops its output |  |
-| [wait-above-a-failed-tasks-store-gives-0](wait-above-a-failed-tasks-store-gives-0.md) **(open)** | A wait above a failed task's folder gives 0 |  |
-| [wait-beside-weir-rm-guts-a-saved-store](wait-beside-weir-rm-guts-a-saved-store.md) **(open)** | A wait beside `weir rm -r` guts a saved store |  |
-| [wait-saved-confirms-a-removed-half-store](wait-saved-confirms-a-removed-half-store.md) **(open)** | `weir wait --saved` confirms a half store once that is removed |  |
-| [weir-rm-of-a-subfolder-still-saves-its-files](weir-rm-of-a-subfolder-still-saves-its-files.md) **(open)** | A subfolder that `weir rm -r` removes is still saved in its store's copy |  |
+| [wait-above-a-failed-tasks-store-gives-0](wait-above-a-failed-tasks-store-gives-0.md) | A wait above a failed task's folder gives 0 |  |
+| [wait-beside-weir-rm-guts-a-saved-store](wait-beside-weir-rm-guts-a-saved-store.md) | A wait beside `weir rm -r` guts a saved store |  |
+| [wait-saved-confirms-a-removed-half-store](wait-saved-confirms-a-removed-half-store.md) | `weir wait --saved` confirms a half store once that is removed |  |
+| [weir-rm-of-a-subfolder-still-saves-its-files](weir-rm-of-a-subfolder-still-saves-its-files.md) | A subfolder that `weir rm -r` removes is still saved in its store's copy |  |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
-| [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros | `link-above-a-fired-scan-hangs-its-listing`, `side-file-makes-a-staged-folder-an-input`, `store-to-come-behind-a-link-is-missing` |
+| [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) | A store whose ruled name is a link gives zeros | `link-above-a-fired-scan-hangs-its-listing`, `side-file-makes-a-staged-folder-an-input`, `store-to-come-behind-a-link-is-missing` |
 | [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
 | [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |
 | [stores-subfolder-is-listed-short](stores-subfolder-is-listed-short.md) | A store's subfolder was listed short |  |
@@ -783,7 +783,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |
 | [relative-path-in-a-bind-mount-starts-at-the-top](relative-path-in-a-bind-mount-starts-at-the-top.md) | `weir accept .` in a bind mount accepted every failed file | `accept-in-a-bind-mount-accepts-everything` |
 | [removed-output-frees-its-input](removed-output-frees-its-input.md) | The removal of an uncommitted output freed its input |  |
-| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy | `store-removed-beside-a-live-remover-keeps-its-chunk` |
+| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) | A removed store leaves a mixed copy | `store-removed-beside-a-live-remover-keeps-its-chunk` |
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule | `short-hole-stops-a-stream` |
@@ -821,7 +821,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [submitted-job-loads-anothers-library](submitted-job-loads-anothers-library.md) | A submitted job loaded another user's library |  |
 | [success-speaks-for-later-tasks](success-speaks-for-later-tasks.md) **(open)** | A step's success spoke for tasks that came after it | `second-night-gets-half-a-listing`, `finished-step-hides-a-failed-repeat` |
 | [synced-cut-in-a-hole-is-undone](synced-cut-in-a-hole-is-undone.md) | A crash undid a synced truncation inside a hole | `synced-truncation-in-a-hole-is-undone` |
-| [taking-a-failed-member-away-erases-its-failure](taking-a-failed-member-away-erases-its-failure.md) **(open)** | Taking a failed member away erased its failure | `retrys-rm-fires-a-short-directory`, `clean-retry-empties-a-fired-directory`, `rename-above-forgets-a-missing-member`, `removed-draft-holds-a-whole-scan` |
+| [taking-a-failed-member-away-erases-its-failure](taking-a-failed-member-away-erases-its-failure.md) | Taking a failed member away erased its failure | `retrys-rm-fires-a-short-directory`, `clean-retry-empties-a-fired-directory`, `rename-above-forgets-a-missing-member`, `removed-draft-holds-a-whole-scan` |
 | [tonights-hold-passes-for-an-old-one](tonights-hold-passes-for-an-old-one.md) | An outside program's hold from tonight passed for an old one |  |
 | [task-by-hand-is-half-an-attempt](task-by-hand-is-half-an-attempt.md) | A task that was run by hand was only half known to the queue | `failed-repeat-of-a-match-keeps-its-success`, `retries-line-has-its-match-done-twice`, `write-off-leaves-a-workers-step-troubled`, `long-matchs-retry-line-is-refused`, `failed-task-by-hand-runs-a-removed-match` |
 | [task-commits-files-before-it-fails-for-another](task-commits-files-before-it-fails-for-another.md) | A task committed its files, and then failed for another one | `clean-retry-appends-twice-after-a-125`, `failed-tasks-redirected-output-commits` |
@@ -850,7 +850,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [clean-retry-doubles-rows-of-a-half-committed-task](clean-retry-doubles-rows-of-a-half-committed-task.md) **(open)** | A clean retry repeats the appends that its earlier attempt had committed |  |
 | [retrys-new-folder-forgets-expect](retrys-new-folder-forgets-expect.md) **(open)** | A folder that a retry makes again forgets `weir expect` |  |
 | [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) | A second writer's success gives a reader half of a member |  |
-| [wait-for-a-ruled-directory-ignores-its-subfolders](wait-for-a-ruled-directory-ignores-its-subfolders.md) **(open)** | `weir wait` for a ruled directory ignores a failed file in a subfolder |  |
+| [wait-for-a-ruled-directory-ignores-its-subfolders](wait-for-a-ruled-directory-ignores-its-subfolders.md) | `weir wait` for a ruled directory ignores a failed file in a subfolder |  |
 | [store-is-confirmed-before-its-subfolders-commit](store-is-confirmed-before-its-subfolders-commit.md) | A store was confirmed before the files in its subfolders had committed |  |
 | [output-that-would-free-room-waits-for-room](output-that-would-free-room-waits-for-room.md) **(open)** | An output that would free room waits for room |  |
 | [until-frees-before-the-rest-of-a-store-commits](until-frees-before-the-rest-of-a-store-commits.md) | `until` freed an input before the rest of its task's store had committed |  |

@@ -11,3 +11,5 @@ The last check waits for every open remover, until its `CHECK_LIMIT`.
 **Open.** No fix has been tried.
 
 **Test.** There is none. A test would have to begin a removal between two steps inside a server, and then wait for two minutes.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). No remover is waited for any longer, and that code has gone.

@@ -10,3 +10,5 @@
 as [the wait for a reader's own looks](directory-rule-hangs-a-readers-own-looks.md) did. A rule such as `cal/*.ms/**` says that every name is the writer's, and there the call waits.
 
 **Test.** `open firing::a_reader_that_may_create_a_stores_missing_file_waits_for_it`, which is marked as known to fail.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). Every call of a store's reader waits for its commit. The test is `firing stores::a_reader_that_may_create_a_stores_missing_file_waits_for_it`.

@@ -29,3 +29,5 @@ To let any later writer take it over would confirm half a store once somebody ad
 The marked tests are `open saving::a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file`, and `open firing::a_wait_passes_a_folder_that_a_program_has_filled_again_with_other_arguments`.
 
 **Tests.** `firing fillers::a_wait_for_a_folder_fails_if_its_maker_is_killed_until_that_is_run_again` and `…_if_its_makers_node_is_lost_until_it_is_accepted`.
+
+**Since then.** A folder that is saved must now be [declared](../declaring-folders.md). A store is saved only once it has committed, so the needless error after a restart has gone with its test.

@@ -35,3 +35,5 @@ So the half still shows after a lock that does not wait, is another step's, is b
 And a version knows only its first and its last unfinished task, so one between them is not awaited. A list of all would cost a request for each at every edit of a file that thousands of tasks share.
 
 **Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step`, `a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half` and `a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success`.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). A store's reader waits for the whole store, whatever has committed in it. The tests are in `firing stores`. One of them found that a reader's `ln` still showed half a file of a declared store, which now gives `EIO`.

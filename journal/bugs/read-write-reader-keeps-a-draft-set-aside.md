@@ -23,3 +23,5 @@ Independent testing of the fix found updates, appends and a reader's own rename 
 
 **Test.** `readers drafts::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` and `such_a_reader_keeps_a_file_that_was_committed_in_place`.
 In `open commits`, `a_follower_keeps_a_draft_that_is_set_aside_before_its_close` shows that a plain folder gives the first, and `a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` is marked as known to fail.
+
+**Since then.** The part about stores has ended, since [such folders must be declared](../declaring-folders.md). The test is `firing stores::a_reader_with_a_read_write_handle_does_not_get_a_draft_that_is_set_aside`.

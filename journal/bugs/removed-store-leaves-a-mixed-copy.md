@@ -20,3 +20,5 @@
 
 **Still open.** Independent testing of the fix found `store-removed-beside-a-live-remover-keeps-its-chunk`. If the chunk's remover outlives the store and ends well, it takes its removal for a part of the store's, and the copy keeps the chunk.
 It could be compared with the last names too. But a store that several tasks or processes remove together would then lose from its copy whatever all but the last had removed, so that was left. `so_does_that_of_a_task_that_outlives_the_store` is marked as known to fail.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). A version that did not commit reaches no copy. The test is `saving edits::nor_do_those_of_a_task_that_outlives_the_store`.

@@ -18,3 +18,5 @@ To take an archived copy as proof of an earlier version would help only saved st
 
 **Tests.** `saving proofs::nor_those_of_a_folder_that_was_moved_aside` and `a_restore_removes_the_folders_that_a_failed_task_has_made_and_moved`.
 `open saving::a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one` and `a_restore_gives_no_0_without_a_chunk_that_was_moved_into_a_replaced_folder` are marked as known to fail.
+
+**Since then.** A declared store is restored whole, as `saving proofs::a_restore_brings_back_the_chunks_of_a_stores_folder_that_was_replaced` shows. The marked tests now use a folder with no rule.

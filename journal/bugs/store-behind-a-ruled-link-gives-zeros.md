@@ -19,3 +19,5 @@ Behind a link above them, a store or a ruled file that has yet to come is missin
 A store with only a directory rule [has no such waits](store-still-gives-zeros-by-two-routes.md), behind a link or not.
 
 **Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_behind_a_link` and `a_link_above_a_scan_or_a_side_file_in_a_staged_folder_holds_no_reader`.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). A reader now waits at the link until the writer step has ended. The test is `firing stores::a_reader_waits_for_the_chunks_of_a_store_behind_a_link`.

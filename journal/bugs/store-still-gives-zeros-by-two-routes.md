@@ -27,3 +27,5 @@ That was undone, since it [hung plain readers](directory-rule-hangs-a-readers-ow
 Until then nothing tells it from a staged folder that the writer will never touch, where a wait would hang a script that runs a writer and a reader for each scan.
 
 **Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them` and `under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_it`. `open firing` shows what is open.
+
+**Since then.** The route by a rule that takes every name has ended, since [such folders must be declared](../declaring-folders.md). That of a directory rule without `store` is open.

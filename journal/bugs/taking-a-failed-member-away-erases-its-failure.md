@@ -18,3 +18,5 @@ The simulator demanded the old firing. It now allows a hold only where its own l
 **What remains.** Under a rule that takes every name, or none, nothing tells that program's failed member from its draft. Removing it lets the directory fire, as `open firing` shows.
 
 **Test.** `firing members`: the four tests of a failed member.
+
+**Ended.** From level 13, weir takes the safe answer: any failed member that is taken away holds the directory. A killed copier's draft does so too, until `weir expect`, unless its name starts with a dot. The test is `firing members::any_removed_failure_of_a_program_outside_a_task_holds_its_directory_unless_it_is_hidden`.

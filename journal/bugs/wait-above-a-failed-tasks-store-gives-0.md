@@ -18,3 +18,5 @@ For [programs outside `weir run`](killed-programs-half-store-is-confirmed.md), a
 **Open.** No fix has been tried.
 
 **Test.** `open saving::a_wait_for_the_folder_above_a_failed_tasks_store_fails` is marked as known to fail.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). A wait goes by each store's state, and asks how the maker of any other folder with files has ended, unless a rule says `separate`. The test is `firing subfolders::a_wait_for_the_folder_above_a_tasks_half_folder_lasts_and_fails_with_that_task`.

@@ -18,3 +18,5 @@ Both of [its looks](../proving-a-save.md) find the same names missing from the m
 **Open.** No fix has been tried. A remover for each store below the path would hold the wait up. But that logs one more operation for each, and after a node's loss has each copy compared with a half-removed store, which needs tests of its own.
 
 **Test.** There is none. No way was found to hold `weir rm` half-way while a wait goes on.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). A wait only compares a copy, and sets nothing aside. The test is `saving proofs::a_wait_beside_the_removal_of_a_store_leaves_its_copy_whole`.

@@ -12,3 +12,5 @@ It gave 0 while a retry filled the folder, and after its killed maker was writte
 
 **Limit.** An older failure is forgotten, and its folder then passes for whole. To doubt every task as old as a forgotten failure would refuse all the whole folders from that time, and to forget none would let a crashing step fill the root group. Neither was built.
 That has no test, since it takes 32,768 failed tasks.
+
+**Ended.** The root group now keeps the highest number that it has forgotten, and no folder whose maker is that old passes for whole until `weir accept`. Stores are not affected. The test is the catalog's `a_folder_as_old_as_a_forgotten_failure_does_not_pass_for_whole`.

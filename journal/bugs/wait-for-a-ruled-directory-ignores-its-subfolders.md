@@ -16,3 +16,5 @@ The wait gives 0. It gives 1 if the failed file is at the top of the store. It a
 **Open.** No fix has been tried.
 
 **Test.** `open firing::a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder` is marked as known to fail.
+
+**Ended.** Under `"exit"` and `after`, a wait now walks the subfolders. It lasts while the writer step writes there, and gives 1 for a failed or lost file. A count says nothing of subfolders. The test is `firing subfolders::a_wait_for_a_ruled_directory_lasts_and_fails_with_a_file_in_its_subfolder`.

@@ -17,3 +17,5 @@ The copy has two chunks and no note, and an earlier whole copy is in `.weir-repl
 **Open.** No fix has been tried.
 
 **Test.** `open saving::half_a_store_is_not_confirmed_once_it_has_been_removed` is marked as known to fail.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). Half a store has no copy. The test is `stores saving::half_a_store_is_never_saved_or_confirmed`.

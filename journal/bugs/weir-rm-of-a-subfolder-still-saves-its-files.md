@@ -19,3 +19,5 @@ Random changes also gave a 0 for a store with no file left, whose copy had an ea
 **Open.** No fix has been tried.
 
 **Test.** `open saving::a_subfolder_that_weir_rm_has_taken_from_a_store_is_not_saved` is marked as known to fail.
+
+**Ended** since [such folders must be declared](../declaring-folders.md). Such a removal fails the store, and no wait confirms it. The test is `saving edits::no_copy_is_confirmed_or_thinned_after_a_removal_that_makes_no_version`.

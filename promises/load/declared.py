@@ -106,13 +106,14 @@ class Mirror(Case):
 
     def folder(self) -> str:
         self.way = self.rng.choice(["thinned", "thinned by a task that dies", "thinned outside a task", "removed", "separate"])
-        return f"apart/{self.number}" if self.way == "separate" else f"product/{self.rng.choice(['exit', 'close'])}/{self.number}"
+        return f"apart/{self.number}" if self.way == "separate" else f"product/{self.number}"
 
     def story(self) -> Json | None:
         way, store, saved = self.way, f"{self.top}/store", self.world.saved
         writes = {name: self.write(self.size(8 * KIB)) for name in "abcde"}
         ops = [op("mkdir", path=store), *(each for name, write in writes.items() for each in self.whole(f"{store}/{name}", write)), EXIT]
-        if not succeeded(self.act("setup", ops)) or not succeeded(self.order("setup", "wait", "--saved", store, "--timeout", "60s")):
+        made = succeeded(self.act("setup", ops, step="producer"))
+        if not made or not succeeded(self.order("setup", "wait", "--saved", store, "--timeout", "60s")):
             return None
         ops = [op("rmtree", path=store)] if way == "removed" else [op("unlink", path=f"{store}/{name}") for name in "bd"]
         node = self.node()
@@ -123,6 +124,9 @@ class Mirror(Case):
                 return None
             time.sleep(1)
         else:
+            # Only a task's success makes a version. Any other removal fails the store, if it has come about.
+            if way != "separate" and ("outside" in way or not succeeded(remover)):
+                self.order("restore", "salvage", "--restore", store)
             self.act("mount", [op("list", path=store), EXIT], step="witness")
             self.order("saved", "wait", "--saved", store, "--timeout", "60s")
         copies = {

@@ -106,10 +106,10 @@ class Night(Case):
 
 
 class Product(Case):
-    """A folder under save_to is made up to three times, each time with other chunks, in place or under another name."""
+    """A saved store is made up to three times, each time with other chunks, in place or under another name."""
 
     def folder(self) -> str:
-        return f"product/{self.rng.choice(['exit', 'close'])}/{self.number}"
+        return f"product/{self.number}"
 
     def story(self) -> Json | None:
         rng, store, versions = self.rng, f"{self.top}/store", self.rng.choice([1, 2, 3])
@@ -125,8 +125,8 @@ class Product(Case):
             if rng.random() < 0.3:
                 self.act("setup", [op("rmtree", path=store), EXIT])
             if rng.random() < 0.2:
-                self.act("doomed", [*ops[:7], self.doom()], label=f"{store}{version}")
-            if not succeeded(self.act("maker", [*ops, EXIT], label=f"{store}{version}")):
+                self.act("doomed", [*ops[:7], self.doom()], step="producer", label=f"{store}{version}")
+            if not succeeded(self.act("maker", [*ops, EXIT], step="producer", label=f"{store}{version}")):
                 return None
             if version == versions - 1 or rng.random() < 0.5:
                 self.order("saved", "wait", "--saved", store, "--timeout", "60s")

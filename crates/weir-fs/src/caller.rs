@@ -7,7 +7,6 @@ use weir_core::{DirId, DirView, Entry, Mark, Name};
 
 use crate::awaiting::Place;
 use crate::error::Result;
-use crate::inputs::parts::InputLink;
 use crate::{Fs, Host, Identity};
 
 /// One call of a program, real or simulated.
@@ -31,10 +30,6 @@ pub trait Caller {
     /// Whether its task made `entry`, or is writing it.
     fn is_own(&self, entry: &Entry) -> bool;
     fn holds_record_lock_in(&self, dir: DirId) -> bool;
-    /// The links that its task has followed to `path`, or to a folder above it.
-    fn links_over(&self, _path: &Name) -> Vec<InputLink> {
-        Vec::new()
-    }
     /// Comes before its task is bound to a version of a store, which only its node remembers.
     fn will_be_bound(&self) {}
     /// Has all that its task writes marked as incomplete.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
-    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Kind, Name, NewFolder, Outcome, Query,
+    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
     Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic, Unsaved,
     finish_move, take_number,
 };
@@ -99,30 +99,6 @@ impl<H: Host> Fs<H> {
         let each =
             by_shard.into_iter().map(|(at, ids)| self.tell_saver(at, SavingOp::Withhold(ids)));
         try_join_all(each).await.map(drop)
-    }
-
-    /// Refuses to have the directory `top` moved to `to`, if a store there would lack some copies. That of a
-    /// freed file follows by its name.
-    pub async fn check_copies_follow(&self, top: DirId, to: &Name) -> Result<(), Refusal> {
-        let (pipeline, mut folders) = (self.pipeline(), vec![(top, to.clone())]);
-        let visit = |Walked { path, entry, .. }| {
-            if let Kind::Dir(dir) = entry.kind {
-                folders.push((dir, to.join(&path)));
-            }
-        };
-        if pipeline.saves_within(to) {
-            self.walk(top, visit).await;
-        }
-        for (dir, path) in folders {
-            if pipeline.is_declared_store(&path)
-                && self.look(dir, |view| view.info().forgotten.is_some()).await
-            {
-                return Err(Refusal::Invalid(format!(
-                    "the copy of {path} would lack the freed files whose names the catalog has forgotten"
-                )));
-            }
-        }
-        Ok(())
     }
 
     /// See [`weir_core::DirInfo::next_number`].
@@ -226,7 +202,6 @@ impl<H: Host> Fs<H> {
 
     /// While the result lives, this node adds nothing to what is owed. Its commits and renames wait.
     pub async fn hold_changes(&self) -> impl Send + 'static {
-        self.end_removals(|_| true).await;
         self.0.gate.clone().write_owned().await
     }
 

@@ -144,6 +144,9 @@ pub enum Why {
     StoreBusy,
     #[error("only a task can change a store; run the program under `weir run`")]
     StoreNeedsTask,
+    /// With the lines that the rules lack.
+    #[error("{0}")]
+    Undeclared(Arc<str>),
     #[error("weir has no {0}")]
     Unsupported(&'static str),
     #[error("{0}")]
@@ -210,6 +213,7 @@ impl Why {
             | Self::TooBig
             | Self::StoreBusy
             | Self::StoreNeedsTask
+            | Self::Undeclared(_)
             | Self::Refused(Refusal::Fired) => Harm::LostChange,
             Self::Interrupted
             | Self::Failed(_)
@@ -265,7 +269,9 @@ impl Why {
             | Self::NoRoom
             | Self::TooManyGrowing(_)
             | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
-            Self::Refused(Refusal::Fired) | Self::StoreNeedsTask => libc::EPERM,
+            Self::Refused(Refusal::Fired) | Self::StoreNeedsTask | Self::Undeclared(_) => {
+                libc::EPERM
+            }
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
             Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,

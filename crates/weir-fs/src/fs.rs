@@ -14,7 +14,6 @@ use crate::abandoned::Abandoned;
 use crate::errands::may_bring_debt;
 use crate::locks::LockRequests;
 use crate::names::PinQueues;
-use crate::removals::Removers;
 use crate::replacing::Replacing;
 
 /// The file calls of one node. Clones share it, and it dereferences to its host.
@@ -30,7 +29,6 @@ pub(crate) struct Shared<H> {
     /// Each node's last incarnation that every shard has been seen to refuse.
     pub outlasted: tokio::sync::Mutex<FxHashMap<NodeId, Incarnation>>,
     pub replacing: Replacing,
-    pub removers: Removers,
     pub lock_requests: LockRequests,
     pub pin_queues: PinQueues,
     /// The renames of directories that this node is finishing for others.
@@ -48,7 +46,6 @@ impl<H: Host> Fs<H> {
             followed_floors: Default::default(),
             outlasted: Default::default(),
             replacing: Replacing::default(),
-            removers: Removers::default(),
             lock_requests: LockRequests::default(),
             pin_queues: PinQueues::default(),
             adopted_moves: Mutex::default(),

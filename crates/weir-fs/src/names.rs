@@ -49,6 +49,18 @@ impl<H: Host> Fs<H> {
         maker: Option<weir_core::Attempt>,
         is_held: bool,
     ) -> Result<Entry, Refusal> {
+        self.mkdir_as(None, (parent, name), meta, maker, is_held).await
+    }
+
+    /// With no `id`, the rules choose its shard.
+    pub(crate) async fn mkdir_as(
+        &self,
+        id: Option<DirId>,
+        (parent, name): (DirId, Name),
+        meta: Meta,
+        maker: Option<weir_core::Attempt>,
+        is_held: bool,
+    ) -> Result<Entry, Refusal> {
         let node = self.clone();
         self.for_caller(move |wait| async move {
             let path = wait.prepare(node.path_of(parent, &name)).await?;
@@ -56,7 +68,7 @@ impl<H: Host> Fs<H> {
                 return Err(Refusal::Exists);
             }
             let child = wait.prepare(node.when_serving(|core| core.new_dir(parent, &path))).await?;
-            let made_at = wait.prepare(node.made_at(&path)).await?;
+            let (child, made_at) = (id.unwrap_or(child), wait.prepare(node.made_at(&path)).await?);
             node.alter(
                 child,
                 ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker, is_held },

@@ -47,6 +47,44 @@ impl<H: Host> Fs<H> {
         }
     }
 
+    pub async fn dir_at(&self, path: &Name, sync: bool) -> Option<DirId> {
+        match self.resolve(path, sync).await.ok()?.1.kind {
+            Kind::Dir(dir) => Some(dir),
+            _ => None,
+        }
+    }
+
+    /// Whether a directory has forgotten the names of freed files.
+    pub async fn has_forgotten(&self, dir: DirId) -> bool {
+        self.look(dir, |view| view.info().forgotten.is_some()).await
+    }
+
+    /// The topmost folder below `top` that `is_it`, if `top` were at `path`. It goes only where it `may_be` one.
+    pub async fn find_folder(
+        &self,
+        (top, path): (DirId, &Name),
+        may_be: impl Fn(&Name) -> bool,
+        is_it: impl Fn(&Name) -> bool,
+    ) -> Option<Name> {
+        let mut level = vec![(top, path.clone())];
+        while !level.is_empty() {
+            let read = |(dir, path): (DirId, Name)| async move {
+                self.sync(Topic::Dir(dir)).await;
+                let folder = |(name, entry): (Name, Entry)| match entry.kind {
+                    Kind::Dir(child) => Some((child, path.join(&name))),
+                    _ => None,
+                };
+                self.look(dir, |view| Vec::from_iter(view.entries().filter_map(folder))).await
+            };
+            level.retain(|(_, path)| may_be(path));
+            level = stream::iter(level).map(read).buffered(AT_ONCE).concat().await;
+            if let Some((_, found)) = level.iter().find(|(_, path)| is_it(path)) {
+                return Some(found.clone());
+            }
+        }
+        None
+    }
+
     /// Removes all that is below `dir`, and counts the names. What is not saved yet still is.
     pub async fn clear(&self, dir: DirId) -> Result<u64, Refusal> {
         self.finish_moves().await?;

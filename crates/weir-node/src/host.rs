@@ -20,7 +20,6 @@ use crate::watchers::Interest;
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
 
 pub type NodeLock = weir_fs::NodeLock<Parts>;
-pub type Removal = weir_fs::Removal<Parts>;
 pub type RestingWriter = weir_fs::RestingWriter<Parts>;
 pub type Writer = weir_fs::Writer<Parts>;
 

@@ -25,9 +25,7 @@ impl Pipeline {
                 (commit, _) => format!("That ends when its rule fires {commit}"),
             });
         }
-        let inflows =
-            [self.inflows_to_listing(step, dir), self.inflows_to_input(step, dir)].concat();
-        let ends = self.ends_of(&inflows)?;
+        let ends = self.ends_of(&self.inflows_to_listing(step, dir))?;
         Some(format!(
             "That ends when {ends}. To end it sooner, give the folder a `[[directories]]` rule. \
              To list what is there now, give its files' rule `poll = [{step:?}]`"

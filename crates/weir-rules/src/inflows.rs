@@ -53,57 +53,6 @@ impl Pipeline {
         self.inflows(self.inputs_below(step, dir), dir, next_name)
     }
 
-    /// What it waits for as well, if an input of `step` has come as this folder or one above it.
-    pub fn inflows_to_input(&self, step: &str, dir: &[u8]) -> Vec<Inflow> {
-        let rule = self.file_rule(dir).filter(|rule| rule.is_awaited_by(step));
-        let rule = rule.or_else(|| Some(self.input_around(step, dir)?.1));
-        self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
-    }
-
-    /// The paths at and above `path` that file rules match, nearest first, each with its rule. A rule that
-    /// spells its name out has the last word.
-    pub(crate) fn file_rules_around<'a>(
-        &self,
-        path: &'a [u8],
-    ) -> impl Iterator<Item = (&'a [u8], &FileRule)> {
-        let nearest = |path: &'a [u8]| {
-            let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
-            upwards
-                .take_while(|top| !top.is_empty())
-                .find_map(|top| Some((top, self.file_rule(top)?)))
-                .filter(|(_, rule)| !rule.is_store)
-        };
-        std::iter::successors(nearest(path), move |(top, rule)| {
-            rule.path.last_name().contains('*').then(|| nearest(split(top).0))?
-        })
-    }
-
-    /// The folder that `path` is a part of for `step`, with its rule, as the chunks of a zarr store are. A rule
-    /// further in changes that only if it speaks of `step`, or names another writer.
-    pub fn input_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
-        let mut writers = Vec::new();
-        let (top, rule) = self.file_rules_around(path).find(|(_, rule)| {
-            writers.extend(rule.writer.as_deref());
-            rule.is_reader(step) || rule.is_polled_by(step)
-        })?;
-        let is_part = top != path
-            && self.dir_rule(path).is_none()
-            && rule.is_awaited_by(step)
-            && writers.iter().all(|&writer| Some(writer) == rule.writer.as_deref());
-        is_part.then_some((top, rule))
-    }
-
-    /// The folder that `path` is [a part](Self::input_around) of for some step, with its rule.
-    pub fn store_around<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
-        let mut readers = self.file_rules_around(path).flat_map(|(_, rule)| &rule.readers);
-        readers.find_map(|step| self.input_around(step, path))
-    }
-
-    /// That rule, unless it takes every name, since it then also matches folders that steps share.
-    pub fn store_rule(&self, path: &[u8]) -> Option<&FileRule> {
-        self.store_around(path).filter(|(top, _)| !self.takes_any_name(top)).map(|(_, rule)| rule)
-    }
-
     /// The rule of the directory that the commit of a file at `path` helps to fire, while its writer step runs.
     pub fn fired_by(&self, path: &[u8]) -> Option<&DirRule> {
         let (dir, name) = split(path);
@@ -111,48 +60,19 @@ impl Pipeline {
             .filter(|rule| rule.commit != DirCommit::Exit && self.counts(rule, dir, name))
     }
 
-    /// The rule under which a link at `path` stands for a folder that `step` reads, or a part of one, and that only its writer
-    /// step's end would make whole.
-    pub fn linked_input(&self, step: &str, path: &[u8]) -> Option<&FileRule> {
-        let ends_sooner = self.dir_rule(path).is_some_and(|rule| rule.commit != DirCommit::Exit);
-        let rule = self.whole_input(step, path).or_else(|| Some(self.input_around(step, path)?.1));
-        rule.filter(|rule| rule.writer.is_some() && !ends_sooner)
-    }
-
-    /// The steps that wait for what `step` writes.
-    pub fn readers_of<'a>(&'a self, step: &'a str) -> impl Iterator<Item = &'a str> {
-        let written = self.files.iter().filter(move |rule| rule.writer.as_deref() == Some(step));
-        written.flat_map(|rule| rule.readers.iter().map(|reader| &**reader))
-    }
-
-    /// What may still come in the folder that [such a link](Self::linked_input) leads to.
+    /// What may still bring inputs of `step` to a folder that a link at `link` leads to. No rule sees them come there, so
+    /// only their writers' end says that it is whole.
     pub fn inflows_by_link(&self, step: &str, link: &[u8]) -> Vec<Inflow> {
-        let rules = Vec::from_iter(self.linked_input(step, link).map(Rule::from));
+        let ends_sooner = |rule: &DirRule| !rule.is_store && rule.commit != DirCommit::Exit;
+        if self.dir_rule(link).is_some_and(ends_sooner) || self.is_inside_store(link) {
+            return Vec::new();
+        }
+        let own = self.file_rule(link).filter(|rule| rule.is_awaited_by(step) && !rule.separate);
+        let mut rules = self.inputs_below(step, link);
+        rules.extend(own.map(Rule::from));
+        rules.retain(|rule| rule.writer.is_some());
         let mut all = self.inflows(rules, link, |_| None);
         all.iter_mut().for_each(|inflow| inflow.directories.retain(|dir| dir != link));
-        all
-    }
-
-    /// Whether some rule says what `path` is to `step`.
-    pub fn speaks_of(&self, step: &str, path: &[u8]) -> bool {
-        let mut around = self.file_rules_around(path);
-        self.dir_rule(path).is_some()
-            || self.is_own_name(step, path)
-            || around.any(|(_, rule)| rule.is_reader(step) || rule.is_polled_by(step))
-    }
-
-    /// What may yet bring a missing `path` that is [a part](Self::input_around) of an input of `step`.
-    pub fn inflows_to_part(&self, step: &str, path: &[u8]) -> Vec<Inflow> {
-        let rules = Vec::from_iter(self.input_around(step, path).map(|(_, rule)| rule.into()));
-        let (dir, mut all) = (split(path).0, self.inflows_to_missing(step, path));
-        for mut inflow in self.inflows(rules, dir, |_| Some(path.into())) {
-            // With no rule of its own, nothing says that the name is to come after its folder's count is met.
-            if self.dir_rule(dir).is_some() && !inflow.directories.iter().any(|known| known == dir)
-            {
-                inflow.directories.push(dir.into());
-            }
-            all.push(inflow);
-        }
         all
     }
 

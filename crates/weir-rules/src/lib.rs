@@ -9,6 +9,7 @@ mod copies;
 mod describe;
 mod document;
 mod finding;
+mod folders;
 mod inflows;
 mod lint;
 mod matches;
@@ -60,12 +61,16 @@ impl Pipeline {
         read("pipeline.toml", text, &|_| None).map(|(_, draft)| draft.pipeline)
     }
 
-    /// What this release would refuse in rules that an earlier one has stored.
+    /// What this release would refuse in rules that an earlier one has stored, or under them.
     pub fn refusals(file_name: &str, text: &str) -> Vec<Invalid> {
         match read(file_name, text, &|_| None) {
             Ok((source, draft)) => {
-                let errors = lint::declared::examine(&draft).errors.into_iter();
-                errors.map(|error| source.invalid(error, Vec::new())).collect()
+                let lint::Findings { errors, warnings } = lint::declared::examine(&draft);
+                errors
+                    .into_iter()
+                    .chain(warnings)
+                    .map(|it| source.invalid(it, Vec::new()))
+                    .collect()
             }
             Err(invalid) => vec![invalid],
         }

@@ -106,7 +106,7 @@ impl Pipeline {
 
     /// The rule under which `step` reads all that is in `dir`, which is then one whole, as a zarr store is.
     pub fn whole_input(&self, step: &str, dir: &[u8]) -> Option<&FileRule> {
-        self.tree_rule(dir).or(self.file_rule(dir)).filter(|rule| rule.is_awaited_by(step))
+        self.tree_rule(dir).filter(|rule| rule.is_awaited_by(step))
     }
 
     /// Whether `dir` is in a tree none of whose files `step` could read before their task has exited.
@@ -174,21 +174,18 @@ impl Pipeline {
     /// The files of which `path` is an optional part, by their formats. Once one of them has
     /// committed, so have all its parts: to add one later is to write the file again.
     pub fn main_files(&self, path: &[u8]) -> Vec<Vec<u8>> {
-        let own_rule = self.file_rule(path);
-        let mut around = self.file_rules_around(path).map(|(_, rule)| rule);
-        let read = around.find(|rule| !rule.readers.is_empty());
-        let Some(rule) = read.or(own_rule) else { return Vec::new() };
+        let Some(rule) = self.file_rule(path) else { return Vec::new() };
         let (dir, name) = split(path);
         let without = |ends: &[&str]| ends.iter().find_map(|end| name.strip_suffix(end.as_bytes()));
         let mut names = Vec::from_iter(without(JOURNALS));
-        if own_rule.is_none_or(|own| own.commit == FileCommit::Exit) && rule.writer.is_some() {
+        if rule.commit == FileCommit::Exit && rule.writer.is_some() {
             names.extend(without(SIDECARS));
             names.extend(name.starts_with(b"table.").then_some(TABLE.as_bytes()));
             let zarr = ZARR_METADATA.iter().map(|name| name.as_bytes());
             names.extend(zarr.clone().filter(|_| zarr.clone().any(|known| known == name)));
         }
         let others = names.into_iter().filter(|&main| !main.is_empty() && main != name);
-        let has_same_rule = |main: &Vec<u8>| self.file_rule(main) == own_rule;
+        let has_same_rule = |main: &Vec<u8>| self.file_rule(main) == Some(rule);
         others.map(|main| join(dir, main)).filter(has_same_rule).collect()
     }
 }

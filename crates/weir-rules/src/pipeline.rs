@@ -121,10 +121,10 @@ pub struct FileRule {
     // cluster; it gains no speed. Set it for every result that must last. See journal/one-saver.md.
     /// A directory on ordinary storage that gets a copy once the file is committed.
     pub save_to: Option<String>,
-    // Off by default, since the copy of a MeasurementSet or a zarr store would then mix its versions.
-    // It lets results be deleted from a folder while their copies stay in place; it gains no speed.
-    // Turn it on where each file is a result by itself. See journal/stores.md.
-    /// Its files are saved one by one, and no folder that it matches is a store.
+    // Off by default, since a MeasurementSet or a zarr store would then be read and saved in halves. It lets
+    // folders be made where the rule matches, and gains no speed. Turn it on where each file stands alone. See
+    // journal/declaring-folders.md.
+    /// A folder that it matches is no store: its files are read and saved one by one.
     pub separate: bool,
     // Two by default, since a third takes half as much room again, and its writer's node sends each byte
     // twice. With three, a file outlasts any two nodes at once; it gains no speed. Ask for them where data
@@ -269,7 +269,7 @@ impl Pipeline {
         paths.find_map(|path| self.file_rule(path).filter(|_| !path.is_empty()))
     }
 
-    /// Where `folder` is saved, if it is a store or part of one. An earlier release may have stored a rule
+    /// Where `folder` is saved, if it is an undeclared store or part of one. An earlier release may have stored a rule
     /// such as `out/*.zarr/**`, which makes stores too, though it matches only what is in them.
     pub fn product_saved_to(&self, folder: &[u8]) -> Option<&str> {
         let rule =
@@ -309,8 +309,7 @@ impl Pipeline {
         }
         self.file_rule(path).is_none()
             && self.dir_rule(crate::path::split(path).0).is_none()
-            && (self.awaiting(path).next().is_none()
-                || self.store_around(path).is_some_and(|(_, it)| it.commit == FileCommit::Close))
+            && self.awaiting(path).next().is_none()
     }
 
     /// Whether a file at `path` counts towards a directory, and nothing says that its name is final.

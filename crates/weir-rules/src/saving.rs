@@ -1,7 +1,6 @@
-//! What `save_to` can be given, and which folders are saved as one thing.
+//! What `save_to` can be given, and which folders an earlier release saved as one thing with no declaration.
 
-use crate::lint::stores::store_broken_by;
-use crate::{FileRule, Pipeline};
+use crate::Pipeline;
 
 /// Why nothing can be saved to `save_to`, if it is a URL.
 ///
@@ -34,20 +33,6 @@ impl Pipeline {
         let store = above
             .find(|folder| self.save_to(folder).or(self.product_saved_to(folder)).is_some())?;
         (self.save_to(path).is_none() && self.is_ruled_after(path, store)).then_some(store)
-    }
-
-    /// Whether `folder` is in a store, or is one, by a rule that says so. Under a rule with `**` that an earlier
-    /// release has stored, its copy may hold the files of several nights.
-    pub fn is_declared_store(&self, folder: &[u8]) -> bool {
-        let rule = self.saving_rule(self.store_of(folder).unwrap_or(folder));
-        rule.is_some_and(|rule| {
-            rule.save_to.is_some() && !rule.separate && !rule.path.as_str().contains("**")
-        })
-    }
-
-    /// The `separate` rules that take files out of stores. Only an earlier release can have stored one.
-    pub fn store_breakers(&self) -> Vec<&FileRule> {
-        self.files.iter().filter(|rule| store_broken_by(rule, &self.files).is_some()).collect()
     }
 
     fn is_ruled_after(&self, path: &[u8], other: &[u8]) -> bool {

@@ -129,8 +129,8 @@ fn file_rule() -> Value {
     });
     keys["save_to"] = text("A directory on ordinary storage that gets a copy once committed.");
     keys["separate"] = json!({
-        "description": "Each file is a result by itself, whose copy stays when it is deleted. \
-            Otherwise a folder that the rule matches is a store, whose copy mirrors it.",
+        "description": "The files in a folder that the rule matches each stand alone. \
+            Without this, or a directory rule with `store`, no such folder can be made.",
         "type": "boolean",
         "default": false,
     });

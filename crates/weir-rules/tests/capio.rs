@@ -41,7 +41,7 @@ fn each_path_gets_all_that_is_said_of_it() {
         ("frames/1.tmp", "commits when its task exits 0"),
         (
             "film.mp4",
-            "commits when its task exits 0; written by render; read by publish; saved separately to .",
+            "commits when its task exits 0; written by render; read by publish; saved to .",
         ),
         ("other", "no rule"),
     ] {

@@ -36,17 +36,25 @@ const SAVE: &str = "save_to = 'results'";
 const SEPARATE: &str = "save_to = 'results'\nseparate = true";
 
 #[test]
-fn a_saving_rule_for_any_depth_must_be_separate_or_inside_a_store() {
-    for path in ["out/**", "out/*.zarr/**", "**.fits", "out/**/*.ms"] {
+fn a_saving_rule_for_all_in_a_folder_must_be_separate() {
+    for path in ["out/**", "out/*.zarr/**"] {
         assert!(refusal(&rule(path, SAVE)).contains("separate = true"), "{path}");
         Pipeline::parse("p.toml", &rule(path, SEPARATE)).unwrap();
     }
-    let inside = rule("out/*.ms/**", SAVE);
-    Pipeline::parse("p.toml", &(rule("out/*.ms", SAVE) + &inside)).unwrap();
-    for store in [SEPARATE, "save_to = 'other'", ""] {
-        assert!(refusal(&(rule("out/*.ms", store) + &inside)).contains("\"out/*.ms\""), "{store}");
-    }
+    let both = refusal(&(rule("out/*.ms", SAVE) + &rule("out/*.ms/**", SAVE)));
+    assert!(both.contains("path = \"out/*.ms\"") && both.contains("store = true"), "{both}");
     assert!(refusal(&rule("out/*", "separate = true")).contains("no save_to"));
+}
+
+#[test]
+fn one_with_only_readers_is_told_that_no_folder_can_be_made() {
+    let text = rule("raw/**", "writer = 'w'\nreaders = ['r']");
+    let says_so = |text: &str| {
+        let warnings = Pipeline::check("p.toml", text).unwrap().1;
+        warnings.iter().any(|it| it.to_string().contains("add separate = true"))
+    };
+    assert!(says_so(&text) && !says_so(&format!("{text}separate = true")));
+    assert_eq!(Pipeline::refusals("p.toml", &text).len(), 1);
 }
 
 #[test]
@@ -65,16 +73,4 @@ fn a_name_is_in_the_topmost_store_that_is_saved_with_it() {
     for path in ["out/z", "out/z/lock", "out/z/logs/1", "images/1/a", "other/z/a"] {
         assert_eq!(pipeline.store_of(path.as_bytes()), None, "{path}");
     }
-}
-
-#[test]
-fn a_later_separate_rule_may_not_take_a_stores_files() {
-    let (store, inside) = (rule("out/*.zarr", SAVE), rule("out/*.zarr/**", SAVE));
-    for path in ["out/**", "out/*.zarr/**", "**.json"] {
-        let later = rule(path, SEPARATE);
-        assert!(refusal(&format!("{store}{later}")).contains("in each store"), "{path}");
-        Pipeline::parse("p.toml", &format!("{store}{inside}{later}")).unwrap();
-        Pipeline::parse("p.toml", &(rule("out/*.zarr", SEPARATE) + &later)).unwrap();
-    }
-    Pipeline::parse("p.toml", &(store + &rule("images/**", SEPARATE))).unwrap();
 }

@@ -558,7 +558,12 @@ impl Shard {
             && self.following.is(Since::FailuresOutlastFiles)
             && dir.info.short.is_none()
         {
-            dir.note_change(&self.rules.pipeline, name, old.as_ref(), entry.as_deref());
+            dir.note_change(
+                (&self.rules.pipeline, &self.following),
+                name,
+                old.as_ref(),
+                entry.as_deref(),
+            );
         }
         if judged.is_member
             && old.is_some() != entry.is_some()

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use super::{Dir, Shard};
-use crate::{Attempt, DirId, Entry, Incarnation, Name, Note, State, Tally, digest};
+use crate::{Attempt, DirId, Entry, Following, Incarnation, Name, Note, State, Tally, digest};
 use weir_proto::output::Output;
+use weir_proto::shard_types::Since;
 
 /// Members, by the digests of their names.
 #[derive(Default, Serialize, Deserialize)]
@@ -159,7 +160,7 @@ impl Dir {
     /// away does not undo its failure, whoever does it.
     pub(super) fn note_change(
         &mut self,
-        pipeline: &Pipeline,
+        (pipeline, following): (&Pipeline, &Following),
         name: &Name,
         old: Option<&Entry>,
         new: Option<&Entry>,
@@ -184,9 +185,12 @@ impl Dir {
                 Some(_) if info.fired && old.is_some_and(|it| is_new_and(it, is_readers)) => {}
                 Some(_) if info.fired => _ = vacated.insert(name()),
                 Some(old) => {
-                    // No success ends a hold for a program outside `weir run`, so its name must be no draft's.
-                    let nobody =
-                        || pipeline.singles_out_input(&path()).then(|| Attempt::nobody(written_ns));
+                    // Nothing tells a draft from a member, and only `weir expect` or the name's return ends this hold.
+                    let is_missed = || {
+                        following.is(Since::AllFailuresAreMissed)
+                            || pipeline.singles_out_input(&path())
+                    };
+                    let nobody = || is_missed().then(|| Attempt::nobody(written_ns));
                     failed.extend(old.failed_attempt().or_else(nobody).map(|task| (name(), task)));
                 }
                 None => {}

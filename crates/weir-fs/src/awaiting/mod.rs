@@ -23,4 +23,4 @@ pub use rewrites::await_rewrite;
 pub use source::{Source, TROUBLE_LIMIT};
 pub use unmet::{Unmet, Why};
 pub use walk::{Place, Walk, walk};
-pub use wanting::{WANTED_FOR, is_withheld, wanting, wanting_to_write};
+pub use wanting::{WANTED_FOR, wanting, wanting_to_write};

@@ -6,9 +6,8 @@ use weir_core::{Entry, Name};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::NeverWritten;
-use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, main_file_committed, walk};
+use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
 use crate::error::{Error, Result, Why};
-use crate::inputs::parts::Whole;
 use crate::inputs::retry;
 use crate::inputs::store::await_open;
 use crate::{Awaited, Caller, Host};
@@ -33,15 +32,12 @@ pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// Waits until `path` exists, or cannot come: by its own rule, as a directory of the caller's inputs, or as a
-/// part of one input.
+/// Waits until `path` exists, or cannot come: by its own rule, or as a directory of the caller's inputs.
 pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place, Entry)> {
     let (node, step) = (call.node(), call.step().unwrap_or_default());
     // A look goes by `await_folders`, and a listing does not. New rules may change the first.
     let is_look = node.pipeline().awaits_name(step, path);
-    let whole = &Box::pin(Whole::of(call, path)).await;
     let inflows = |pipeline: &Pipeline| match is_look && !pipeline.awaits_name(step, path) {
-        _ if let Some(whole) = whole => whole.inflows(pipeline, step, path),
         true => Vec::new(),
         false => pipeline.inflows_to_missing(step, path),
     };
@@ -53,14 +49,7 @@ pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place
         }
     }
     let ended = || {
-        let mains = whole.iter().flat_map(|it| it.main_files(&node.pipeline(), path)).collect();
-        let ended = async move {
-            tokio::select! {
-                biased;
-                ended = await_inflows(node, path, inflows) => Ok(ended?),
-                _ = Box::pin(main_file_committed(node, path, mains)) => Ok(()),
-            }
-        };
+        let ended = async move { Ok(await_inflows(node, path, inflows).await?) };
         call.wait_within(path, Awaited::Missing, longest_wait(&inflows(&node.pipeline())), ended)
     };
     Box::pin(retry::through_retries(call, path, ended)).await?;

@@ -3,7 +3,6 @@
 //! | Module | The input is |
 //! |---|---|
 //! | [`missing`] | not there yet |
-//! | [`parts`] | a whole folder |
 //! | [`unfinished`] | still being written |
 //! | [`retry`] | failed, and may be written again |
 //! | [`restored`] | an older version that is put back for a retry, or one that committed before its task ended |
@@ -11,7 +10,6 @@
 //! | [`store`] | a store, or a name in one |
 
 pub mod missing;
-pub mod parts;
 pub mod restored;
 pub mod retry;
 pub mod short;

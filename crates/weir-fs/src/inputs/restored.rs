@@ -1,5 +1,5 @@
 //! An input that a clean retry has had restored is an older version, and not what its readers are waiting for.
-//! Nor need a part of a store or a ruled directory be that has committed before its task ended.
+//! Nor need a member of a ruled directory be that an earlier release has committed before its task ended.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -8,7 +8,6 @@ use weir_core::{Attempt, DirView, Generation, Name, Query, Refusal, Request, Top
 
 use crate::awaiting::{Place, Source, TROUBLE_LIMIT};
 use crate::error::{Result, Why};
-use crate::inputs::parts::InputLink;
 use crate::inputs::unfinished::await_end;
 use crate::{Awaited, Caller, Fs, Host};
 
@@ -50,14 +49,9 @@ pub async fn begun_by(call: &impl Caller, version: &Generation) -> Option<NonZer
 fn early_writers(call: &impl Caller, path: &Name, current: &Generation) -> Option<Vec<Attempt>> {
     let step = call.step().filter(|_| current.is_tentative())?;
     let pipeline = call.node().pipeline();
-    let linked = || pipeline.linked_input(step, &InputLink::over(call, path)?.path);
-    let writer = match pipeline.input_around(step, path).map(|(_, rule)| rule).or_else(linked) {
-        Some(rule) => rule.writer.as_deref()?,
-        None => {
-            let rule = pipeline.fired_by(path).filter(|rule| rule.is_reader(step))?;
-            Some(rule.writer.as_deref().unwrap_or_default()).filter(|&writer| writer != step)?
-        }
-    };
+    let rule = pipeline.fired_by(path).filter(|rule| rule.is_reader(step))?;
+    let writer =
+        Some(rule.writer.as_deref().unwrap_or_default()).filter(|&writer| writer != step)?;
     let (began, step) =
         (call.node().roster(|roster| roster.night_began(writer)), digest(0, [writer.as_bytes()]));
     let tonights = unfinished_tasks(current).filter(|&number| number > began);
@@ -87,7 +81,6 @@ fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> Optio
     let is_reader = |step: &str| {
         call.identity().waits_for_retries
             || pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
-            || pipeline.input_around(step, path).is_some()
             || of_dir.is_some_and(|rule| rule.is_reader(step))
     };
     call.is_step(is_reader).then_some(retry)

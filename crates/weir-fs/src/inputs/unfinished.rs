@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use weir_core::{Attempt, Author, DirInfo, Entry, Name, Query, Refusal, Request, State, digest};
+use weir_core::{Attempt, Author, Entry, Name, Query, Refusal, Request, State, digest};
 use weir_rules::FileRule;
 
-use crate::awaiting::is_withheld;
 use crate::{Caller, Fs, Host};
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
@@ -16,18 +15,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 pub fn is_writer(call: &impl Caller, rule: &FileRule, attempt: Attempt) -> bool {
     call.identity().attempt.is_some_and(|own| own.step != attempt.step)
         && rule.writer.as_ref().is_none_or(|step| digest(0, [step.as_bytes()]) == attempt.step)
-}
-
-/// Whether a folder is itself an input of the caller, which the writer step of its file rule fills. Whoever else
-/// has made it may have done so for that step. A rule that takes every name says less, since it also matches
-/// folders that are no input, so there the writer must have worked in it.
-pub fn is_input_folder(call: &impl Caller, path: &Name, dir: &DirInfo) -> bool {
-    let pipeline = call.node().pipeline();
-    let Some(rule) = pipeline.file_rule(path) else { return false };
-    let is_own = dir.maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step)));
-    dir.maker.is_some_and(|maker| is_writer(call, rule, maker))
-        || rule.writer.is_some()
-            && (dir.work.written_at != 0 || !is_own && !pipeline.takes_any_name(path))
 }
 
 /// Whether the caller is a listed reader of a file that another step is still writing. Its own
@@ -42,8 +29,6 @@ pub fn is_unfinished_input(call: &impl Caller, path: &Name, entry: &Entry) -> bo
         let pipeline = call.node().pipeline();
         pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
             && !pipeline.is_own_name(step, path)
-            || pipeline.input_around(step, path).is_some()
-                && matches!(current.author, Some(Author::Task(it)) if is_withheld(&pipeline, Some(step), path, it))
     };
     current.state == State::Growing
         && call.is_step(is_input)

@@ -7,8 +7,7 @@ use weir_rules::{Inflow, Pipeline};
 use crate::awaiting::Why::{Endless, StepFailed, Unfilled};
 use crate::awaiting::{Place, are_over, await_inflows, await_rewrite};
 use crate::error::{Error, Result, Why};
-use crate::inputs::parts::{InputLink, Whole};
-use crate::inputs::unfinished::{is_input_folder, is_writer};
+use crate::inputs::unfinished::is_writer;
 use crate::inputs::{missing, retry};
 use crate::listing::in_place::while_in_place;
 use crate::listing::snapshot::Snapshot;
@@ -20,11 +19,10 @@ pub async fn await_filled(
     call: &impl Caller,
     dir: DirId,
     path: &Name,
-    is_input: bool,
     first: &[Inflow],
 ) -> Result<Option<(Snapshot, Error)>> {
     let node = call.node();
-    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, is_input);
+    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path);
     let filled = || {
         let filled = async {
             while check_whole(call, dir, path).await.is_err() {
@@ -48,48 +46,16 @@ pub async fn await_filled(
 }
 
 /// For a listing that cannot wait: an error unless they have all come.
-pub async fn check_filled(
-    call: &impl Caller,
-    dir: DirId,
-    path: &Name,
-    is_input: bool,
-) -> Result<()> {
+pub async fn check_filled(call: &impl Caller, dir: DirId, path: &Name) -> Result<()> {
     let node = call.node();
-    match are_over(node, path, &inflows(call, &node.pipeline(), path, is_input)).await? {
+    match are_over(node, path, &inflows(call, &node.pipeline(), path)).await? {
         true => check_whole(call, dir, path).await,
         false => Err(Unfilled.at(path).into()),
     }
 }
 
-/// Whether the directory is itself an input of the caller, or a part of one that is not its own step's.
-pub async fn is_input(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
-    let is_linked = match InputLink::over(call, path) {
-        Some(link) => Box::pin(link.is_input(call)).await,
-        None => false,
-    };
-    if is_linked || matches!(Box::pin(Whole::of(call, path)).await, Some(Whole::Store(_))) {
-        let maker = call.look(dir, path, |view| view.info().maker).await?;
-        return Ok(!maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step))));
-    }
-    Ok(call.is_step(|step| call.node().pipeline().is_input(step, path))
-        && is_input_folder(call, path, &call.look(dir, path, |view| view.info().clone()).await?))
-}
-
-pub fn inflows(
-    call: &impl Caller,
-    pipeline: &Pipeline,
-    path: &Name,
-    is_input: bool,
-) -> Vec<Inflow> {
-    let Some(step) = call.step() else { return Vec::new() };
-    let mut inflows = pipeline.inflows_to_listing(step, path);
-    if is_input {
-        inflows.extend(match InputLink::over(call, path) {
-            Some(link) => pipeline.inflows_by_link(step, &link.path),
-            None => pipeline.inflows_to_input(step, path),
-        });
-    }
-    inflows
+pub fn inflows(call: &impl Caller, pipeline: &Pipeline, path: &Name) -> Vec<Inflow> {
+    call.step().map_or_else(Vec::new, |step| pipeline.inflows_to_listing(step, path))
 }
 
 /// Waits while another step's workers are going to write again a file that the directory's maker has left

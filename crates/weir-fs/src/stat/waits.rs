@@ -5,7 +5,6 @@ use weir_rules::FileRule;
 
 use crate::awaiting::{Place, Walk, await_settled, walk};
 use crate::error::{Error, Result, Why};
-use crate::inputs::parts::Whole;
 use crate::inputs::{missing, retry};
 use crate::stat::need::{Need, size_need};
 use crate::{Awaited, Caller, Host};
@@ -21,10 +20,7 @@ pub async fn await_final(call: &impl Caller, path: &Name) -> Result<Error> {
     loop {
         let walked = call.wait(path, Awaited::Cluster, walk(call.node(), path, false)).await??;
         match walked {
-            Walk::Missing(_)
-                if call.is_step(|step| pipeline.awaits_name(step, path))
-                    || Box::pin(Whole::of(call, path)).await.is_some() =>
-            {
+            Walk::Missing(_) if call.is_step(|step| pipeline.awaits_name(step, path)) => {
                 missing::await_name(call, path).await?;
             }
             Walk::Found(place, Entry { kind: Kind::File(File { current, .. }), .. })

@@ -3,6 +3,7 @@
 //! Core `shard/stores` decides when a store commits. [`crate::inputs::store`] is what callers wait for, and [`writing`] what the
 //! log is told before a task's first change and at its end.
 
+mod converting;
 mod versions;
 mod writing;
 

@@ -47,8 +47,9 @@ impl<H: Host> Fs<H> {
 
     /// Commits the store at `place` as it is. A folder from before its rule is made one first.
     pub async fn accept_store(&self, place: &Place, entry: &Entry) -> Result<(), Refusal> {
-        let Kind::Dir(top) = entry.kind else { return Err(Refusal::NotDir) };
+        let Kind::Dir(mut top) = entry.kind else { return Err(Refusal::NotDir) };
         if entry.store.is_none() {
+            top = self.bring_to_one_shard(place, top, entry.meta).await?;
             Stores::default().adopt(self, None, place, top, &place.path).await?;
         }
         self.tell_store(top, StoreOp::Accept { top }).await.map(drop)
@@ -128,6 +129,7 @@ impl Stores {
         if top.shard() != place.dir.shard() {
             return Err(Refusal::CrossShard);
         }
+        node.check_remembered(top).await?;
         let (id, author) = (node.new_stand_in(top).await, self.running(task));
         let author = author.filter(|&it| is_writer(node, to, it));
         let op = StoreOp::Adopt { dir: place.dir, name: place.name.clone(), top, id, author };

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, Kind, LockSpan, Name, Outcome, Request, ShardOp, Topic};
 use weir_fs::Identity;
-use weir_fs::inputs::parts;
 use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_rules::FileRule;
@@ -390,15 +389,7 @@ impl Call {
                     never = Box::pin(work.park(&self.fs.node)) => never,
                 },
                 Awaited::Missing | Awaited::Directory => future.await,
-                // Whatever its folder's rule, a part of an input must not commit early for that input's reader.
-                _ if parts::Whole::by_rules(self, path).is_some()
-                    && Box::pin(parts::is_part_of_input(self, path)).await =>
-                {
-                    future.await
-                }
-                _ => {
-                    wanting(&self.fs.node, self.process().task.step.as_deref(), path, future).await
-                }
+                _ => wanting(&self.fs.node, path, future).await,
             }
         };
         let limited = within(&self.fs.node, path, limit, began.elapsed(), future);

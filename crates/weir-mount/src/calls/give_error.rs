@@ -81,7 +81,9 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
     let fails = match harm {
         Harm::None => false,
         // A read-only disk would refuse a reader's lock file too.
-        Harm::LostChange if matches!(error.why, Why::Refused(Refusal::Fired)) => {
+        Harm::LostChange
+            if matches!(error.why, Why::Refused(Refusal::Fired) | Why::Undeclared(_)) =>
+        {
             let step = process.task.step.as_deref();
             step.is_some_and(|step| !fs.node.pipeline().is_readers_lock(step, path))
         }

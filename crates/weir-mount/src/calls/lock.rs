@@ -20,7 +20,6 @@ use crate::calls::lock_files::keep_in_place;
 use crate::calls::renewal::{News, Renewal, renew_all};
 use crate::calls::stat::other_names::twins;
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
-use crate::calls::write::first_write::await_input;
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock, Locks};
 use crate::files::named::NamedFile;
@@ -51,10 +50,6 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
             await_free(call, &path, &named.locks, (&lock, named.inode), sleep).await?;
         }
         return Ok(());
-    }
-    // A store's file has no rule, so the lock would commit it. A read-only `open` would have waited too.
-    if sleep && call.is_step(|step| call.fs.node.pipeline().input_around(step, &path).is_some()) {
-        Box::pin(await_input(call, named)).await?;
     }
     Box::pin(keep_in_place(call, named)).await?;
     // A lock lasts until the last copy of its descriptor is closed, and a shelf's holder may have one.
@@ -199,10 +194,8 @@ pub(crate) async fn await_free(
 /// False if another node goes on writing it for longer than a lock may wait.
 pub(crate) async fn await_commit(call: &Call, place: &Place, growing: GenId) -> Result<bool> {
     let settled = await_settled(&call.fs.node, place, growing);
-    let settled = tokio::time::timeout(
-        COMMIT_PATIENCE,
-        wanting(&call.fs.node, call.process().task.step.as_deref(), &place.path, settled),
-    );
+    let settled =
+        tokio::time::timeout(COMMIT_PATIENCE, wanting(&call.fs.node, &place.path, settled));
     Ok(call.wait(&place.path, Awaited::Commit, settled).await?.is_ok())
 }
 

@@ -255,7 +255,6 @@ impl End {
             unfinished.retain(|growing| !growing.is_deleted());
             (self.found.own_count, self.found.unfinished) = (unfinished.len(), unfinished);
         }
-        fs.node.end_removals(|it| it.key == state.key).await;
         Upshot::Done
     }
 
@@ -344,9 +343,8 @@ impl End {
         let (Parts { fs, pid, state, run, printed, .. }, found) = (&*self.task, &mut self.found);
         let pipeline = fs.node.pipeline();
         let is_result = |path: &Name| {
-            let is_ruled = pipeline.is_result_of(&run.step, path)
-                || state.output_links.output_around(&pipeline, &run.step, path).is_some();
-            is_ruled && (printed.as_ref() == Some(path) || !is_standard_error(*pid, path))
+            pipeline.is_result_of(&run.step, path)
+                && (printed.as_ref() == Some(path) || !is_standard_error(*pid, path))
         };
         let growing = found.files.iter().chain(&found.unfinished).filter(|it| !it.is_deleted());
         if pipeline.is_sink(&run.step)
@@ -654,9 +652,7 @@ impl End {
             return;
         }
         let (pipeline, path) = (self.task.fs.node.pipeline(), growing.named.path());
-        let is_part =
-            pipeline.store_rule(&path).is_some_and(|it| it.commit != weir_rules::FileCommit::Close);
-        if pipeline.commits_for_a_look(&path) && !is_part && !growing.is_open() {
+        if pipeline.commits_for_a_look(&path) && !growing.is_open() {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
         let share = Request::Shard(growing.id.shard(), ShardOp::Share(growing.id));

@@ -124,7 +124,7 @@ impl Mount {
         let _runtime = self.fs.runtime.enter();
         let process = self.fs.callers.process(pid);
         let is_in_task = process.task.step.is_some();
-        process.removals.keeps_copies.store(is_in_task, std::sync::atomic::Ordering::Relaxed);
+        process.keeps_copies.store(is_in_task, std::sync::atomic::Ordering::Relaxed);
         is_in_task
     }
 
@@ -186,20 +186,6 @@ impl Mount {
             bytes_read: totals.bytes_read.load(Relaxed),
         });
         steps.collect()
-    }
-
-    /// Has `save_to` follow what the task of process `pid` has removed from stores, without waiting for its end.
-    pub async fn end_removals_of(&self, pid: u32) {
-        let task = self.fs.callers.process(pid).task.clone();
-        task.made.await_saved();
-        self.fs.node.end_removals(|it| it.key == task.key).await;
-    }
-
-    /// The same for the processes above a wait, which may be outside any task.
-    pub async fn end_removals_above(&self, pids: &[u32]) {
-        let known = pids.iter().filter_map(|&pid| self.fs.callers.known(pid));
-        known.for_each(|process| process.task.made.await_saved());
-        self.fs.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
     }
 
     /// Waits for the commits that are on their way here. A `close`, or its program's end, does not.

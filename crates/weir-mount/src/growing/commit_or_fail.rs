@@ -10,7 +10,6 @@ use weir_core::{
 };
 use weir_node::awaiting::{Place, denied_by};
 use weir_node::{Node, wall_ns};
-use weir_rules::FileCommit;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
@@ -128,7 +127,7 @@ impl GrowingFile {
             inputs = Box::pin(self.while_sealing(self.will_displace(node, &place))).await?;
             let flaws = Flaws {
                 holes: self.holes(),
-                is_early: self.is_early(node, &place),
+                is_early: false,
                 begun_by: self.begun_by.get().copied(),
             };
             if !flaws.are_none() {
@@ -148,26 +147,6 @@ impl GrowingFile {
             cause = work.await_failure() => Err(Refusal::Invalid(cause.to_string())),
             ended = self.writer.commit_after(mtime_ns, &inputs, passage, |sealed| work.await_success(sealed)) => ended.map(drop),
         }
-    }
-
-    /// See [`Flaws::is_early`]. Under a rule that takes every name, what is kept under a lock is shared, and is no input.
-    fn is_early(&self, node: &Node, place: &Place) -> bool {
-        let (pipeline, sharers) = (node.pipeline(), &self.named.sharers);
-        let is_wanted = {
-            let growth = &self.state.borrow().growth;
-            growth.terms().is_unruled && growth.has_running_task()
-        };
-        let Some(task) = self.first_task().filter(|_| is_wanted) else { return false };
-        let Some(step) = task.step.as_deref() else { return false };
-        let linked = || task.output_links.output_around(&pipeline, step, &place.path);
-        let store = pipeline.store_around(&place.path).map(|(top, rule)| (top.into(), rule));
-        let store = store.or_else(|| linked().map(|(link, rule)| (link.path, rule)));
-        let is_shared = sharers.is_kept_under_lock() || !sharers.guards.lock().1.is_empty();
-        store.is_some_and(|(top, rule)| {
-            rule.commit != FileCommit::Close
-                && rule.writer.as_deref() == Some(step)
-                && !(is_shared && pipeline.takes_any_name(&top))
-        })
     }
 
     /// Dates it, and gives what its tasks have put into it of the files that are kept until a commit at `place`.

@@ -144,7 +144,7 @@ impl Callers {
             is_tar,
             following,
             second_walks,
-            removals: Default::default(),
+            keeps_copies: Default::default(),
             mkdirs: Default::default(),
             last_lookups: Default::default(),
             outputs_begun: 0.into(),

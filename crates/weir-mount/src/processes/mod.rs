@@ -6,5 +6,4 @@ pub mod last_lookups;
 pub mod lost_holders;
 pub mod mkdirs;
 pub mod process;
-pub mod removals;
 pub mod second_walk;

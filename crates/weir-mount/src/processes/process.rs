@@ -11,7 +11,6 @@ use weir_process::submissions::Rings;
 
 use crate::processes::last_lookups::LastLookups;
 use crate::processes::mkdirs::Mkdirs;
-use crate::processes::removals::Removals;
 use crate::processes::second_walk::{Following, SecondWalk};
 use crate::tasks::task::TaskState;
 
@@ -60,7 +59,8 @@ pub(crate) struct Process {
     /// Whether the program that had this name is a `tar`.
     pub is_tar: Mutex<Option<(Arc<str>, bool)>>,
     pub following: Following,
-    pub removals: Removals,
+    /// It is `weir rm`, which takes nothing back from `save_to`, not even of its own task's.
+    pub keeps_copies: std::sync::atomic::AtomicBool,
     pub mkdirs: Mkdirs,
     pub last_lookups: LastLookups,
     /// The threads that have been sent to look a path up again.

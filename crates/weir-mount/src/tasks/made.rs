@@ -28,8 +28,6 @@ pub(crate) struct Names {
     shared: HashSet<GenId>,
     /// Directories and links, by inode, where the pipeline saves anything.
     pub others: HashMap<u64, Arc<NamedFile>>,
-    /// Those of them that were there when it ran `weir wait --saved`.
-    pub awaited: HashSet<u64>,
     /// Whether it has made one while the pipeline saved nothing.
     pub has_unnoted: bool,
     /// In each shard, the first of the files that it has written beyond those that are remembered.
@@ -45,12 +43,6 @@ impl Made {
             names: Mutex::default(),
             rolls_before: OnceLock::new(),
         }
-    }
-
-    /// A store that the task has had confirmed is more than its scratch.
-    pub fn await_saved(&self) {
-        let Names { others, awaited, .. } = &mut *self.names.lock();
-        awaited.extend(others.keys());
     }
 
     pub fn wrote(&self, generation: GenId, is_shared: bool) {

@@ -6,7 +6,6 @@
 pub mod brought;
 pub mod directories;
 pub mod gate;
-pub mod input_links;
 pub mod kin;
 pub mod links;
 pub mod locks;

@@ -23,7 +23,6 @@ use crate::kept::Ticket;
 use crate::tasks::brought::Brought;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
-use crate::tasks::input_links::InputLinks;
 use crate::tasks::links::Vacated;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::made::Made;
@@ -106,8 +105,6 @@ pub(crate) struct TaskState {
     pub links: Vacated,
     /// Only those where that was a file of another task, and both paths of another's folder that it has moved.
     pub removed_files: Vacated,
-    pub input_links: InputLinks,
-    pub output_links: InputLinks,
     pub brought: Brought,
     pub remade: Remade,
     pub sources: Sources,
@@ -193,8 +190,6 @@ impl TaskState {
             directories,
             links,
             removed_files: Vacated::default(),
-            input_links: InputLinks::default(),
-            output_links: InputLinks::default(),
             brought: Brought::default(),
             remade: Remade::default(),
             sources,

@@ -10,9 +10,8 @@ use rustix::fs::{self, AtFlags, FileType};
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 use weir_core::{Action, DirId, DirInfo, Entry, Errand, Kind, Name, Refusal, State, Topic};
-use weir_rules::{FileRule, Pattern, Pipeline};
+use weir_rules::Pipeline;
 
-use super::doubts::changed_at;
 use crate::Node;
 use weir_archive::fence::{list, open_dir, unless};
 use weir_archive::target::{descend, is_named_like_note, is_reserved};
@@ -22,14 +21,12 @@ use weir_archive::target::{descend, is_named_like_note, is_reserved};
 pub struct Differences {
     /// Whether a committed file has yet to be saved.
     pub is_behind: bool,
-    /// The saved files that their store's copy lacks, or has with another size.
+    /// The saved names that their store's copy lacks, or has with another size or kind.
     pub lacking: BTreeSet<Name>,
-    /// The names that only a store's copy has, and that the catalog may have lost. See [`crate::Doubt::WentBack`].
+    /// The names that only a store's copy has.
     pub surplus: BTreeSet<Name>,
     /// A file in a saved folder that a later rule than the folder's keeps from being saved.
     pub unruled: Option<Name>,
-    /// The names that only a store's copy has, and that the rules from [`strays`] keep there.
-    pub stray: BTreeSet<Name>,
     /// What would mend the rest, by the directory that it is about. One for a task's link or empty folder has
     /// [`Errand::unless_failed`].
     pub errands: Vec<(DirId, Errand)>,
@@ -40,6 +37,17 @@ enum Copy {
     File { bytes: u64 },
     Link(Name),
     Folder,
+}
+
+impl Copy {
+    fn of(entry: &Entry) -> Option<Self> {
+        match &entry.kind {
+            Kind::File(file) => Some(Self::File { bytes: file.current.state.sum()?.bytes }),
+            Kind::Symlink(link) => Some(Self::Link(link.target.clone())),
+            Kind::Dir(_) => Some(Self::Folder),
+            Kind::Pipe => None,
+        }
+    }
 }
 
 /// What the mount has in a store, by whole paths.
@@ -59,11 +67,9 @@ impl Node {
         {
             self.compare_name(parent, top.clone(), &entry, &mut pending, &mut found).await?;
         }
-        let breakers = pipeline.store_breakers();
         while let Some((dir, path)) = pending.pop() {
             if let Some(save_to) = pipeline.product_saved_to(&path).filter(|_| !path.is_empty()) {
-                let strays = strays(&pipeline, &breakers, save_to, &path).await;
-                self.compare_store(save_to, dir, &path, &strays, &mut found).await?;
+                self.compare_undeclared(save_to, dir, &path, &mut found).await?;
             } else if pipeline.saves_within(&path) || pipeline.folder_lacking(&path).is_some() {
                 for (name, entry) in self.read_dir(dir).await.1 {
                     self.compare_name(dir, path.join(&name), &entry, &mut pending, &mut found)
@@ -90,6 +96,9 @@ impl Node {
     ) -> Result<(), Refusal> {
         match (&entry.kind, self.save_to(&path)) {
             _ if is_reserved(&path) => {}
+            (&Kind::Dir(top), _) if entry.store.is_some() => {
+                self.compare_store(top, &path, found).await?
+            }
             (&Kind::Dir(below), _) => pending.push((below, path)),
             (Kind::File(_), Some(_)) => found.is_behind |= is_unsaved(entry),
             (Kind::File(_), None) if self.pipeline().folder_lacking(&path).is_some() => {
@@ -110,44 +119,67 @@ impl Node {
         Ok(())
     }
 
-    /// For a store, or a folder in one.
     async fn compare_store(
+        &self,
+        store: DirId,
+        top: &Name,
+        found: &mut Differences,
+    ) -> Result<(), Refusal> {
+        let pipeline = self.pipeline();
+        let saved_version = async || {
+            let whole = self.resolve(top, true).await.ok()?.1.store?;
+            self.sync(Topic::Dir(store)).await;
+            let head = self.look(store, |view| view.info().head().cloned()).await?;
+            (whole.saved && whole.state.sum().is_some() && head.state.sum().is_some())
+                .then_some(head.version)
+        };
+        let Some((save_to, version)) = pipeline.store_saved_to(top).zip(saved_version().await)
+        else {
+            return Ok(());
+        };
+        let (tree, path) = (self.tree(store, top).await, top.clone());
+        let copies = in_copy(save_to, top, move |dir| copies_below(dir, path)).await;
+        // A later version's copy may have taken its place meanwhile.
+        if saved_version().await == Some(version)
+            && let Some(copies) = copies?
+        {
+            let lacking = tree.entries.iter().filter(|(path, entry)| {
+                Copy::of(entry).is_some_and(|copy| copies.get(*path) != Some(&copy))
+            });
+            found.lacking.extend(lacking.map(|(path, _)| path.clone()));
+            found.surplus.extend(copies.into_keys().filter(|it| !tree.entries.contains_key(it)));
+        }
+        Ok(())
+    }
+
+    /// For a folder that an earlier release took for a store, or a folder in one.
+    async fn compare_undeclared(
         &self,
         save_to: &str,
         store: DirId,
         top: &Name,
-        strays: &[Pattern],
         found: &mut Differences,
     ) -> Result<(), Refusal> {
         let (mut tree, pipeline) = (self.tree(store, top).await, self.pipeline());
-        found.is_behind |= tree
-            .entries
-            .iter()
-            .any(|(path, entry)| is_unsaved(entry) && pipeline.save_to(path).is_some());
-        let is_part = |path: &Name| {
-            pipeline.store_of(path).is_some() && pipeline.save_to(path) == Some(save_to)
-        };
-        let is_stray = |path: &Name| {
-            strays.iter().any(|stray| {
-                pipeline.saving_rule(path).is_some_and(|rule| rule.path.as_str() == stray.as_str())
-            })
-        };
+        for (path, entry) in &tree.entries {
+            found.is_behind |= is_unsaved(entry) && pipeline.save_to(path).is_some();
+            if entry.file().is_some() && pipeline.folder_lacking(path).is_some() {
+                found.unruled = Some(path.clone());
+            }
+        }
+        let names = names_of(&pipeline, save_to).await;
+        let is_part = |path: &Name| pipeline.save_to(path).is_some_and(|it| names.contains(&it));
         let filled =
             BTreeSet::from_iter(tree.entries.keys().map(|path| Name::from(path.split().0)));
-        let is_left_out = |(path, entry): &(&Name, &Entry)| {
-            entry.file().is_some() && pipeline.folder_lacking(path).is_some()
-        };
-        if let Some((path, _)) = tree.entries.iter().find(is_left_out) {
-            found.unruled = Some(path.clone());
-        }
-        tree.entries
-            .retain(|path, entry| (is_part(path) || is_stray(path)) && entry.kind != Kind::Pipe);
+        tree.entries.retain(|path, entry| is_part(path) && entry.kind != Kind::Pipe);
         // Until one of its files is saved, the copy may be the earlier version. Nor is a part of it a result.
         let files = || tree.entries.values().filter_map(Entry::file).map(|file| &file.current);
         if !files().any(|file| file.saved) || files().any(|file| file.state.sum().is_none()) {
             return Ok(());
         }
-        if !pipeline.is_declared_store(top) {
+        // Under `**`, its copy may hold the files of several nights.
+        let rule = pipeline.saving_rule(pipeline.store_of(top).unwrap_or(top));
+        if rule.is_none_or(|rule| rule.path.as_str().contains("**")) {
             return Ok(());
         }
         let path = top.clone();
@@ -155,49 +187,21 @@ impl Node {
             return Ok(());
         };
         let lacking = tree.entries.iter().filter(|(path, entry)| {
-            let saved = entry.file().filter(|file| file.current.saved);
-            let sum = saved.and_then(|file| file.current.state.sum());
-            sum.is_some_and(|sum| copies.get(*path) != Some(&Copy::File { bytes: sum.bytes }))
+            entry.file().is_some_and(|file| file.current.saved)
+                && copies.get(*path) != Copy::of(entry).as_ref()
         });
-        let lacking = Vec::from_iter(lacking.map(|(path, _)| path.clone()));
-        if !lacking.is_empty() {
-            // The copy is another version, and is left whole.
-            found.lacking.extend(lacking);
-            return Ok(());
-        }
-        let extra = tree.to_set_aside(top, &copies);
-        found.stray.extend(extra.iter().map(|it| it.path.clone()).filter(is_stray));
-        let errands = extra.into_iter().filter(|it| is_part(&it.path));
-        let errands = Vec::from_iter(errands.chain(tree.to_remake(&copies, &filled)));
-        let leaving =
-            errands.iter().map(|it| it.path.clone()).filter(|path| copies.contains_key(path));
-        let surplus = self.older_than_catalog(save_to, leaving.collect()).await?;
-        if surplus.is_empty() {
-            found.errands.extend(errands.into_iter().map(|errand| (store, errand)));
-        }
-        found.surplus.extend(surplus);
-        Ok(())
-    }
-
-    /// Those of the copies at `paths` that were made before the catalog could last have lost commits.
-    async fn older_than_catalog(
-        &self,
-        save_to: &str,
-        mut paths: Vec<Name>,
-    ) -> Result<Vec<Name>, Refusal> {
-        let Some(any) = paths.first() else { return Ok(paths) };
-        let mut since_ns = i64::MIN;
-        for shard in self.shards() {
-            since_ns = since_ns.max(self.doubtful(shard, any).await?.1);
-        }
-        let look = move |top: OwnedFd| {
-            paths.retain(|path| {
-                let found = fs::statat(&top, &path[..], AtFlags::SYMLINK_NOFOLLOW);
-                !found.is_ok_and(|found| changed_at(&found) > since_ns)
-            });
-            Ok(paths)
+        found.lacking.extend(lacking.map(|(path, _)| path.clone()));
+        // A note goes when its file does, and a folder that has forgotten freed files keeps all its copies.
+        let is_surplus = |path: &&Name| {
+            let parent = tree.dirs.get(&Name::from(path.split().0));
+            is_part(path)
+                && !tree.entries.contains_key(*path)
+                && !is_named_like_note(path)
+                && parent.is_none_or(|(_, info)| info.forgotten.is_none())
         };
-        Ok(in_copy(save_to, &Name::default(), look).await?.unwrap_or_default())
+        found.surplus.extend(copies.keys().filter(is_surplus).cloned());
+        found.errands.extend(tree.to_remake(&copies, &filled).into_iter().map(|it| (store, it)));
+        Ok(())
     }
 
     async fn tree(&self, store: DirId, top: &Name) -> Tree {
@@ -217,24 +221,6 @@ impl Node {
 }
 
 impl Tree {
-    /// Children come before their folders. A directory that has forgotten freed files keeps all its copies.
-    fn to_set_aside(&self, top: &Name, copies: &BTreeMap<Name, Copy>) -> Vec<Errand> {
-        // A note goes when its file does.
-        let extra =
-            copies.keys().filter(|it| !self.entries.contains_key(*it) && !is_named_like_note(it));
-        let errand = |path: &Name| {
-            let parent = self.dirs.get(&Name::from(path.split().0)).map(|(_, info)| info);
-            let action = match copies[path] {
-                Copy::Folder => Action::WithdrawFolder,
-                _ if parent.is_some_and(|info| info.forgotten.is_some()) => return None,
-                _ => Action::SetAside,
-            };
-            let errand = Errand::new(path.clone(), parent.map_or(0, DirInfo::next_number), action);
-            Some(Errand { only_with: Some(top.clone()), ..errand })
-        };
-        extra.rev().filter_map(errand).collect()
-    }
-
     /// For the links and empty folders that the copy lacks.
     fn to_remake(&self, copies: &BTreeMap<Name, Copy>, filled: &BTreeSet<Name>) -> Vec<Errand> {
         let errand = |(path, entry): (&Name, &Entry)| {
@@ -252,27 +238,15 @@ impl Tree {
     }
 }
 
-/// The rules whose files land in the copy of the store `top`, though the saver does not take them for parts of it:
-/// `breakers`, and those that have another name for its `save_to`.
-async fn strays(
-    pipeline: &Pipeline,
-    breakers: &[&FileRule],
-    save_to: &str,
-    top: &Name,
-) -> Vec<Pattern> {
-    let mut strays = Vec::new();
-    for rule in pipeline.files.iter().filter(|rule| rule.path.can_match_below(top)) {
-        let is_stray = match rule.save_to.as_deref() {
-            Some(own) if own == save_to => breakers.iter().any(|it| std::ptr::eq(*it, rule)),
-            Some(own) if !rule.separate => {
-                let real = tokio::fs::canonicalize(own).await.ok();
-                real.is_some() && real == tokio::fs::canonicalize(save_to).await.ok()
-            }
-            _ => false,
-        };
-        strays.extend(is_stray.then(|| rule.path.clone()));
+/// The names that the rules have for the folder `save_to`.
+async fn names_of<'p>(pipeline: &'p Pipeline, save_to: &str) -> Vec<&'p str> {
+    let (real, mut names) = (tokio::fs::canonicalize(save_to).await.ok(), Vec::new());
+    for name in pipeline.targets() {
+        if name == save_to || real.is_some() && tokio::fs::canonicalize(name).await.ok() == real {
+            names.push(name);
+        }
     }
-    strays
+    names
 }
 
 fn is_unsaved(entry: &Entry) -> bool {

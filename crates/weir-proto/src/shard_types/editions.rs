@@ -72,6 +72,8 @@ pub enum Since {
     RewritesRecallFreeing,
     /// A generation that is not saved knows the time of the one that it has replaced.
     RewritesRecallCopies,
+    /// A failed member of a program outside `weir run` is missed, whatever its name.
+    AllFailuresAreMissed,
 }
 
 impl Following {
@@ -88,7 +90,7 @@ impl Following {
             | AllInputsAreKept
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
-            RemovalsNameTheirFiles => 8,
+            RemovalsNameTheirFiles | AllFailuresAreMissed => 8,
             TransfersHaveReceipts => 6,
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,

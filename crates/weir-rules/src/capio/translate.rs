@@ -35,7 +35,10 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
         if region.facts.writers.len() > 1 {
             draft.warnings.push(Fault::new(&region.span, format!("several modules write \"{path}\", so a wait for a missing file does not end when they do")));
         }
-        draft.pipeline.files.push(file_rule(path.clone(), &region.facts));
+        // What is said of a directory holds for each file in it. Any other name that is read must be a file's.
+        let is_folder = region.glob.is_open_ended()
+            || directories.iter().any(|directory| directory.covers(&region.glob));
+        draft.pipeline.files.push(file_rule(path.clone(), &region.facts, is_folder));
         draft.file_spans.push(region.span.clone());
     }
     for (path, region) in dir_regions(&statements, &directories)?.finish()? {
@@ -170,7 +173,7 @@ fn awaits_folders(path: &Pattern) -> bool {
 }
 
 /// An excluded path that a later rule would match gets a rule with no steps.
-fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
+fn file_rule(path: Pattern, facts: &Facts, is_folder: bool) -> FileRule {
     FileRule {
         await_folders: awaits_folders(&path),
         path,
@@ -187,7 +190,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         any_version: false,
         copies: crate::Copies::default(),
         save_to: facts.permanent.then(|| PERMANENT_DIR.into()),
-        separate: facts.permanent,
+        separate: if facts.readers.is_empty() { facts.permanent } else { is_folder },
         is_store: false,
         wait_limit: None,
     }

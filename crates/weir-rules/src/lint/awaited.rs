@@ -68,13 +68,9 @@ fn have_writers(
     }
 }
 
-/// A part of a store goes by the store's rule.
 fn writer_of<'p>(pipeline: &'p Pipeline, path: &[u8]) -> Option<&'p str> {
     let of_dir = || pipeline.dir_rule(path)?.writer.as_deref();
-    match pipeline.file_rule(path) {
-        Some(rule) => rule.writer.as_deref().or_else(of_dir),
-        None => of_dir().or_else(|| pipeline.store_rule(path)?.writer.as_deref()),
-    }
+    pipeline.file_rule(path).and_then(|rule| rule.writer.as_deref()).or_else(of_dir)
 }
 
 /// An `"exit"` directory fires only once its step's files have committed, so none of those may wait for what comes of it.

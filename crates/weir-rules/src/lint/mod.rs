@@ -5,7 +5,7 @@ pub(crate) mod declared;
 mod dependencies;
 mod sinks;
 mod steps;
-pub(crate) mod stores;
+mod stores;
 
 use crate::finding::{Fault, Span};
 use crate::pattern::Example;
@@ -55,7 +55,9 @@ pub(crate) fn examine(draft: &Draft) -> Findings {
         stream_has_readers(&rule.stream, &rule.readers, span, &mut findings);
     }
     steps::examine(draft, &mut findings);
-    findings.errors.extend(declared::examine(draft).errors);
+    let declared = declared::examine(draft);
+    findings.errors.extend(declared.errors);
+    findings.warnings.extend(declared.warnings);
     findings
 }
 

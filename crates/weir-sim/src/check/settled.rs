@@ -192,10 +192,7 @@ impl World {
                     || self.serving_as(id.home.node()) != Some(id.home)
                     || self.ledger.removed.contains(&id.home.node());
                 let was_taken = |slot @ (at, name): &(DirId, Name)| {
-                    *at == dir
-                        && name.ends_with(b".vis")
-                        && is_vacant(name)
-                        && self.ledger.may_have_left(slot, id)
+                    *at == dir && is_vacant(name) && self.ledger.may_have_left(slot, id)
                 };
                 may_have_failed
                     && !record.is_committed()

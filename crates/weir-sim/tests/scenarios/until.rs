@@ -88,7 +88,7 @@ fn an_input_goes_only_for_a_commit_that_was_made_from_it_whoever_crashes() {
 
 #[test]
 fn a_folder_that_has_forgotten_freed_names_may_not_move_into_a_store() {
-    let rules = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }, { path = "out/*", save_to = "/results" }]"#;
+    let rules = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#;
     let (rules, weather) = (rules.into(), Weather::default());
     let setup = Setup { nodes: 5, rules, weather, is_checked: false, ..night::plan(0).0 };
     let ended = Sim::run(setup, async |sim| {
@@ -98,19 +98,16 @@ fn a_folder_that_has_forgotten_freed_names_may_not_move_into_a_store() {
         let (operator, name) = (night.operator(), Name::from("a"));
         let raw = operator.make_dirs("raw").await.unwrap();
         let cal = operator.make_dirs("cal").await.unwrap();
-        let may_move =
-            async |top, to: &str| operator.fs().check_copies_follow(top, &to.into()).await.is_ok();
+        let may_move = async |top| operator.fs().check_remembered(top).await.is_ok();
         let input = write(&operator, raw, &name).await;
         calibrate(night.operator(), cal, name, input, false).await;
         night.sim.sleep(ms(20_000)).await;
-        assert!(may_move(raw, "out/z").await);
+        assert!(may_move(raw).await);
 
         for upkeep in [Upkeep::Condense(vec![input]), Upkeep::Forget(vec![raw])] {
             operator.call(Request::Shard(raw.shard(), ShardOp::Upkeep(upkeep))).await.unwrap();
         }
-        assert!(!may_move(raw, "out/z").await && !may_move(raw, "out/z/c").await);
-        assert!(!may_move(DirId::ROOT, "out/z").await);
-        assert!(may_move(raw, "old").await && may_move(cal, "out/z").await);
+        assert!(!may_move(raw).await && !may_move(DirId::ROOT).await && may_move(cal).await);
     });
     ended.unwrap_or_else(|broken| panic!("{broken}"));
 }

@@ -89,8 +89,7 @@ pub enum Ask {
     /// `bool`: whether this process of the server's host is in a task. What it then removes through the
     /// mount is saved all the same.
     KeepCopies { pid: u32 },
-    /// `()`. These processes wait for `weir wait --saved`, so what they have removed from stores is to leave
-    /// the copies now, and not when they end.
+    /// `()`. Only an earlier release asks it, and nothing is done.
     EndRemovals { pids: Vec<u32> },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.
     FailedTasks { after: u64 },

@@ -4,14 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::{Either, join_all};
+use futures_util::StreamExt;
+use futures_util::future::Either;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use weir_core::Name;
 
 use crate::admin::{Ask, Client, NoQuorum, Refused};
-use crate::{folder, paths, task, text};
+use crate::{folder, paths, text};
 
 /// Time to ask at all, so that `--timeout 0` does not deny a file that is committed.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,14 +53,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 
 async fn wait_for(client: &Client, path: &Name, args: &Args) -> Result<()> {
     let (saved, is_top) = (args.saved, path.is_empty() && !args.paths.is_empty());
-    // A script that has removed names from a store cannot end before this wait does.
-    let ask = Ask::EndRemovals { pids: own_ancestors() };
-    let here = client.cluster.nodes.iter().filter(|node| saved && task::is_served_here(node));
-    let told = join_all(here.map(|node| client.ask::<()>(node.id, &ask)));
-    tokio::select! {
-        never = told.then(|_| std::future::pending()) => never,
-        answer = ask_nodes(client, path, saved, is_top) => answer,
-    }
+    ask_nodes(client, path, saved, is_top).await
 }
 
 /// This process, and all above it.

@@ -145,7 +145,7 @@ impl Server {
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
-            Ask::EndRemovals { pids } => self.mount.end_removals_above(&pids).await,
+            Ask::EndRemovals { .. } => {}
             Ask::Settle { results_at } => self.mount.settle(results_at.as_ref()).await,
             Ask::Relay(to, ask) => {
                 let mut conn = super::peers::open(&self.node, to, &ask).await?;
@@ -185,10 +185,6 @@ impl Server {
                 return reply.send(&self.mount.is_filling(&path, is_empty, &except)).await;
             }
             Ask::Wait { path, saved, is_top, pid, ancestors } => {
-                if let Some(pid) = pid.filter(|_| saved) {
-                    // Its task cannot end before this wait does.
-                    self.mount.end_removals_of(pid).await;
-                }
                 let (path, ancestors) = (&path, &ancestors);
                 let wait = |task| async move {
                     if saved && is_top {
@@ -237,6 +233,7 @@ impl Server {
         match &change {
             RootOp::Apply { rules } => {
                 self.refuse_to_bare_stores(rules).await?;
+                self.refuse_undeclared(rules).await?;
                 tracing::info!("the operator applies new rules")
             }
             RootOp::Finish { step, succeeded } => {

@@ -109,7 +109,7 @@ impl Server {
         .await;
         let pipeline = self.node.pipeline();
         let mut of_stores =
-            fillers.into_iter().filter(|(path, _)| pipeline.is_declared_store(path));
+            fillers.into_iter().filter(|(path, _)| pipeline.product_saved_to(path).is_some());
         of_stores
             .try_for_each(|(path, it)| self.check_filler(it).with_context(|| paths::show(&path)))
     }

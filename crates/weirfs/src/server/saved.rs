@@ -51,6 +51,7 @@ impl Server {
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         if let Some(top) = self.node.pipeline().store_top(path) {
             Box::pin(self.wait_store_saved(&top.into(), caller)).await?;
+            self.check_names(&top.into()).await?;
             let is_whole = top.len() == path.len();
             ensure!(
                 is_whole || self.node.resolve(path, true).await.is_ok(),
@@ -158,32 +159,28 @@ impl Server {
                  or put it before the folder's rule to leave such files out"
             );
         }
-        let names = [&first.lacking, &first.surplus, &first.stray];
+        let names = [&first.lacking, &first.surplus];
         if names.iter().all(|it| it.is_empty()) && first.errands.is_empty() {
             return Ok(!first.is_behind);
         }
         // A difference that a running change explains is gone once that is saved.
         self.await_saved(top).await?;
-        let second = self.node.compare_copies(top).await?;
+        let (second, pipeline) = (self.node.compare_copies(top).await?, self.node.pipeline());
+        let folder_of = |path: &Name| {
+            let of_store = pipeline.store_top(path).and_then(|top| pipeline.store_saved_to(top));
+            of_store.or(pipeline.save_to(path)).unwrap_or_default().to_owned()
+        };
         if let Some(path) = first.lacking.intersection(&second.lacking).next() {
             bail!(
                 "{:?} has a copy of its store, but that lacks {path} or has another version of it; \
-                 move that copy away, or `touch` the mount's file to save it again",
-                self.node.save_to(path).unwrap_or_default()
+                 move that copy away, or write a file of the store again in a task",
+                folder_of(path)
             );
         }
         if let Some(path) = first.surplus.intersection(&second.surplus).next() {
             bail!(
-                "{:?} has {path}, which its store lacks, and which a catalog that has been lost may have saved; \
-                 copy it into the mount, or move it out of the store's copy",
-                self.node.save_to(path).unwrap_or_default()
-            );
-        }
-        if let Some(path) = first.stray.intersection(&second.stray).next() {
-            bail!(
-                "{:?} has {path}, which its store lacks, and which its rule saves apart from the store; \
-                 move it out of the store's copy, or mend the rules and run `weir apply`",
-                self.node.save_to(path).unwrap_or_default()
+                "{:?} has {path}, which its store lacks; move it out of the store's copy",
+                folder_of(path)
             );
         }
         let lasting =

@@ -1,7 +1,10 @@
 //! The operator's commands, where they name a store or a folder that has some.
 
-use anyhow::{Result, bail, ensure};
-use weir_core::{Attempt, Entry, Kind, Name, Outcome, Refusal, State, StoreOp, StorePage, Topic};
+use anyhow::{Result, anyhow, bail, ensure};
+use weir_core::{
+    Attempt, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, State, StoreOp, StorePage,
+    Topic,
+};
 use weir_node::Walked;
 use weir_node::awaiting::{NO_STORE, Place, await_whole};
 use weir_rules::Pipeline;
@@ -78,6 +81,24 @@ impl Server {
         }
     }
 
+    /// Nothing could be added to a folder that the new rules leave undeclared.
+    pub(super) async fn refuse_undeclared(&self, rules: &str) -> Result<()> {
+        let (old, Ok(new)) = (self.node.pipeline(), Pipeline::reread(rules)) else { return Ok(()) };
+        let is_it = |path: &Name| {
+            new.undeclared_folder(path).is_some() && old.undeclared_folder(path).is_none()
+        };
+        let (top, may_be) = (Name::default(), |path: &Name| new.may_have_undeclared(path));
+        if let Some(path) = self.node.find_folder((DirId::ROOT, &top), may_be, is_it).await
+            && let Some(rule) = new.undeclared_folder(&path)
+        {
+            bail!(
+                "{path} is a folder, and these rules do not say what it is; {}",
+                rule.declarations()
+            );
+        }
+        Ok(())
+    }
+
     /// Puts back the last versions of the failed stores at or below `top`. `None` if there are none.
     pub(super) async fn restore_stores(&self, top: &Name) -> Result<Option<Restored>> {
         if let Some(store) = self.node.pipeline().store_top(top).filter(|it| it.len() < top.len()) {
@@ -97,7 +118,7 @@ impl Server {
         Ok(restored)
     }
 
-    /// Commits as they are the failed stores at or below `top`, and `top` itself if it is to be one. Counts them.
+    /// Commits as they are the failed stores at or below `top`, and the folders that are to be stores. Counts them.
     pub(super) async fn accept_stores(&self, top: &Name) -> Result<u64> {
         let mut stores = self.stores_within(top).await?;
         stores.retain(|it| has_failed(&it.entry));
@@ -106,19 +127,43 @@ impl Server {
             let is_due = entry.store().is_none_or(|whole| whole.state.sum().is_none());
             stores.extend(is_due.then(|| Walked { dir, path: top.clone(), entry }));
         }
+        if self.node.pipeline().store_top(top).is_none() {
+            stores.extend(self.ordinary_folders_within(top).await);
+        }
         for Walked { dir, path, entry } in &stores {
-            let place = Place { dir: *dir, name: path.split().1.into(), path: path.clone() };
-            match self.node.accept_store(&place, entry).await {
-                Err(Refusal::CrossShard) => {
-                    bail!(
-                        "{path} cannot become a store where it is; move it away, and copy it back under `weir run`"
-                    )
-                }
-                Err(refusal) => bail!("{path}: {refusal}"),
-                Ok(()) => {}
+            if let (Kind::Dir(folder), None) = (&entry.kind, &entry.store)
+                && let Some(maker) = self.node.look(*folder, |it| it.info().last_maker()).await
+            {
+                let ending = self.node.call(Request::Query(Query::Maker(maker))).await;
+                ensure!(
+                    !matches!(ending, Err(Refusal::Busy { .. })),
+                    "{path}: its task still runs"
+                );
             }
+            let place = Place { dir: *dir, name: path.split().1.into(), path: path.clone() };
+            self.node.accept_store(&place, entry).await.map_err(|why| anyhow!("{path}: {why}"))?;
         }
         Ok(stores.len() as u64)
+    }
+
+    /// The folders below `top` that are older than the rules that make them stores.
+    async fn ordinary_folders_within(&self, top: &Name) -> Vec<Walked> {
+        let (pipeline, mut folders) = (self.node.pipeline(), Vec::new());
+        let visit = |it: Walked| {
+            let path = top.join(&it.path);
+            let is_ordinary = matches!(it.entry.kind, Kind::Dir(_)) && it.entry.store.is_none();
+            // An interrupted conversion's draft goes with its folder.
+            if is_ordinary
+                && pipeline.rule_of_store(&path).is_some()
+                && !path.split().1.starts_with(b".weir-")
+            {
+                folders.push(Walked { path, ..it });
+            }
+        };
+        if let Some(dir) = self.node.dir_at(top, true).await.filter(|_| pipeline.has_stores()) {
+            self.node.walk(dir, visit).await;
+        }
+        folders
     }
 
     /// `weir wait --saved`, for a store or a part of one.
@@ -145,6 +190,9 @@ impl Server {
                 if whole.state.sum().is_some() && whole.saved {
                     return Ok(());
                 }
+            } else if self.has_copy(top).await {
+                // It was committed tonight, so the copy is no earlier night's.
+                return Ok(());
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }

@@ -146,11 +146,8 @@ impl Server {
         ensure!(recursive || !matches!(entry.kind, Kind::Dir(_)), "it is a directory; add -r");
         self.node.spoil_store(dir, "`weir rm` has removed a part of it").await?;
         let found = Walked { dir, path: path.clone(), entry };
-        let remove = async {
-            let early = Box::pin(self.let_results_commit(&found)).await?;
-            Ok(early + self.remove_found(&found).await?)
-        };
-        self.node.remove_by_command(&found, remove).await?
+        let early = Box::pin(self.let_results_commit(&found)).await?;
+        Ok(early + self.remove_found(&found).await?)
     }
 
     /// A result that has met its rule is saved though it is removed. Its commit may lack room, so if that is slow,

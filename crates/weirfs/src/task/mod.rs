@@ -166,11 +166,6 @@ pub fn dial_now(node: &weir_net::NodeSpec) -> io::Result<UnixStream> {
     UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME))
 }
 
-/// Whether the server of `node` runs on this host. No name is looked up.
-pub fn is_served_here(node: &weir_net::NodeSpec) -> bool {
-    dial_now(node).is_ok()
-}
-
 pub fn to_line(message: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');

@@ -139,7 +139,7 @@ fn standard_input_can_be_opened_again_after_a_sized_stream_has_committed() {
 
 #[test]
 fn a_read_write_open_waits_for_an_input_behind_a_link() {
-    let rules = "files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
+    let rules = "files = [{ path = 'raw/**', writer = 'w', readers = ['r'], separate = true }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "prepare", "mkdir raw; ln -s raw/a.vis input; ln -s raw/7 scan").succeeds();
     let opens = ["'input', os.O_RDWR", "'input', os.O_RDWR | os.O_CREAT", "'scan/b', os.O_RDWR"];

@@ -282,7 +282,7 @@ fn a_mount_in_a_folder_that_cannot_be_changed_is_refused() {
 
 #[test]
 fn weir_rm_in_a_container_removes_as_its_task() {
-    let line = r#"echo 'files = [{ path = "out/*.z", save_to = "results" }]' > rules.toml; up --pipeline rules.toml
+    let line = r#"echo 'directories = [{ path = "out/*.z", writer = "w", store = true, commit = "maker", save_to = "results" }]' > rules.toml; up --pipeline rules.toml
         task() { weir run --step w -- bash -ec "cd \$WEIR_MOUNT; $1" >&2; weir wait --saved; }
         task 'mkdir -p out/a.z; echo 1 | tee out/a.z/{a,b}'
         task "unshare --pid --fork $WEIR rm --cluster $PWD/.weir out/a.z/b; echo 2 > out/a.z/a"

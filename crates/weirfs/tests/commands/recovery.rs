@@ -8,7 +8,7 @@ use crate::*;
 
 const CHAIN: &str = r#"
 files = [
-    { path = "raw/**", writer = "ingest", readers = ["calibrate"], stream = true },
+    { path = "raw/**", writer = "ingest", readers = ["calibrate"], stream = true, separate = true },
     { path = "cal/*", writer = "calibrate", readers = ["image"] },
     { path = "sky", writer = "image" },
 ]

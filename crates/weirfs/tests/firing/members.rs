@@ -95,16 +95,18 @@ fn a_directory_misses_a_removed_member_after_a_rename_above_it() {
 }
 
 #[test]
-fn a_removed_draft_of_a_program_outside_a_task_holds_nothing() {
-    let cluster = Cluster::start(
-        WEIR,
-        r#"files = [{ path = "done", writer = "flagger" }]
-            directories = [{ path = "scan", commit.after = "done" }]"#,
-    );
-    cluster.shell(0, "mkdir scan; exec 3> scan/draft; kill -9 $$").fails();
-    cluster.wait_state(0, "scan/draft", "failed");
-    cluster.shell(0, "rm scan/draft; touch scan/a done").succeeds();
-    cluster.weir(&["wait", "scan"]).succeeds();
+fn any_removed_failure_of_a_program_outside_a_task_holds_its_directory_unless_it_is_hidden() {
+    let rules = "files = [{ path = 'done', writer = 'flagger' }]
+        directories = [{ path = '[12]', readers = ['r'], commit.after = 'done' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir 1 2; touch {1,2}/a; exec 3> 1/b 4> 2/.b; kill -9 $$").fails();
+    for path in ["1/b", "2/.b"] {
+        cluster.wait_state(0, path, "failed");
+    }
+    cluster.shell(0, "touch done; rm 1/b 2/.b").succeeds();
+    cluster.task(1, "r", "ls 1").fails_with(EIO);
+    cluster.weir(&["expect", "1", "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls 1; ls 2").succeeds(), "a\na\n");
 }
 
 #[test]
@@ -292,18 +294,20 @@ fn no_look_commits_a_member_of_any_step_before_its_task_has_succeeded() {
 
 #[test]
 fn nor_does_the_success_of_a_second_writer() {
-    for rules in [
-        "directories = [{ path = 'a.ms', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]",
-        "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]",
+    for (keys, awaited) in [
+        ("commit = { files = 1, matching = '*' }", "a.ms/f"),
+        ("commit = { files = 1, matching = '*' }, store = true", "a.ms"),
     ] {
-        let cluster = Cluster::start(WEIR, rules);
+        let rules =
+            format!("directories = [{{ path = 'a.ms', writer = 'w', readers = ['r'], {keys} }}]");
+        let cluster = Cluster::start(WEIR, &rules);
         let first = paused(cluster.task(
             0,
             "w",
             &format!("mkdir a.ms; echo half > a.ms/f; {PAUSE}; exit 1"),
         ));
         cluster.task(0, "w", "echo note >> a.ms/f").succeeds();
-        let reader = waiting_reader(&cluster, "a.ms/f", "cat a.ms/f");
+        let reader = waiting_reader(&cluster, awaited, "cat a.ms/f");
         resumed(first).fails();
         assert_eq!(reader.fails_with(EIO).stdout, "");
     }

@@ -1,36 +1,37 @@
-//! A rule that matches a folder covers the names in it that have no rule.
+//! A store's reader waits for all that can still come in it, wherever that comes from.
 
 use crate::*;
 
-const RULES: &str = r#"steps.w.tasks = 1
-files = [{ path = "*.zarr", writer = "w", readers = ["r"] }]"#;
+/// A store commits when all these tasks have succeeded.
+fn rules(tasks: usize) -> String {
+    format!(
+        "steps.w.tasks = {tasks}
+        directories = [{{ path = '*.zarr', writer = 'w', readers = ['r'], store = true, commit = 'exit' }}]"
+    )
+}
 
 #[test]
 fn a_reader_of_a_store_waits_for_chunks_that_can_still_come() {
-    let cluster = Cluster::start(WEIR, RULES);
+    let cluster = Cluster::start(WEIR, &rules(1));
     let write = format!(
         "mkdir a.zarr; cd a.zarr; echo draft > head; {PAUSE}; mkdir c; echo 1 > c/1; echo 0 > head"
     );
     let writer = paused(cluster.task(0, "w", &write));
     let readers = [
-        waiting_reader(&cluster, "a.zarr/c", "cat a.zarr/c/1"),
-        waiting_reader(&cluster, "a.zarr/head", "cat a.zarr/head"),
-        waiting_reader(&cluster, "a.zarr/none", "test -e a.zarr/none || echo missing"),
+        waiting_reader(&cluster, "a.zarr", "cat a.zarr/c/1"),
+        waiting_reader(&cluster, "a.zarr", "cat a.zarr/head"),
+        waiting_reader(&cluster, "a.zarr", "test -e a.zarr/none || echo missing"),
     ];
     resumed(writer).succeeds();
     assert_eq!(readers.map(|reader| reader.succeeds()), ["1\n", "0\n", "missing\n"]);
 }
 
 #[test]
-fn a_reader_does_not_wait_in_its_own_folder_or_for_a_name_that_it_makes() {
-    let cluster = Cluster::start(WEIR, RULES);
-    let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; {PAUSE}")));
-    cluster.task(1, "r", "mkdir own.zarr; test ! -e own.zarr/x; echo >> a.zarr/lock").succeeds();
-}
-
-#[test]
 fn steps_can_share_a_folder_that_a_rule_for_any_name_matches() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("*.zarr", "data/*"));
+    let cluster = Cluster::start(
+        WEIR,
+        "files = [{ path = 'data/state/lock', commit = 'close' }, { path = 'data/*', writer = 'w', readers = ['r'], separate = true }]",
+    );
     cluster.shell(0, "mkdir -p data/state").succeeds();
     let _writer = paused(cluster.task(0, "w", &format!("flock data/state/lock true; {PAUSE}")));
     cluster.task(1, "other", "flock data/state/lock true").succeeds();
@@ -38,15 +39,17 @@ fn steps_can_share_a_folder_that_a_rule_for_any_name_matches() {
 
 #[test]
 fn an_optional_part_of_a_store_is_missing_once_its_main_file_has_committed() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    let cluster = Cluster::start(WEIR, &rules(2).replace("'exit'", "'maker'"));
     cluster.task(0, "w", "mkdir a.zarr; touch a.zarr/{zarr.json,sky.db}").succeeds();
     cluster.task(1, "r", "test ! -e a.zarr/.zattrs; test ! -e a.zarr/sky.db-journal").succeeds();
 }
 
 #[test]
 fn a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them() {
-    let saved = RULES.replace("}]", "}, { path = '*/**', save_to = 'copy', separate = true }]");
-    for (rules, maker) in [(RULES, Some("prepare")), (RULES, None), (&saved, Some("w"))] {
+    let plain = rules(1);
+    let saved =
+        format!("{plain}\nfiles = [{{ path = '*/**', save_to = 'copy', separate = true }}]");
+    for (rules, maker) in [(&plain, Some("prepare")), (&plain, None), (&saved, None)] {
         let cluster = Cluster::start(WEIR, rules);
         match maker {
             Some(step) => cluster.task(0, step, "mkdir a.zarr").succeeds(),
@@ -54,7 +57,7 @@ fn a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_ma
         };
         let writer =
             paused(cluster.task(0, "w", &format!("touch a.zarr/head; {PAUSE}; echo 0 > a.zarr/0")));
-        let chunk = waiting_reader(&cluster, "a.zarr/0", "cat a.zarr/0");
+        let chunk = waiting_reader(&cluster, "a.zarr", "cat a.zarr/0");
         let listing = waiting_reader(&cluster, "a.zarr", "ls a.zarr");
         resumed(writer).succeeds();
         assert_eq!([chunk.succeeds(), listing.succeeds()], ["0\n", "0\nhead\n"]);
@@ -63,17 +66,16 @@ fn a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_ma
 
 #[test]
 fn a_stores_subfolder_is_listed_only_when_nothing_more_can_come() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    let cluster = Cluster::start(WEIR, &rules(2));
     cluster.task(0, "w", "mkdir -p a.zarr/beams/0").succeeds();
-    cluster.task(1, "r", "mkdir a.zarr/own; ls a.zarr/own").succeeds();
-    let reader = waiting_reader(&cluster, "a.zarr/beams", "ls a.zarr/beams");
+    let reader = waiting_reader(&cluster, "a.zarr", "ls a.zarr/beams");
     cluster.task(0, "w", "mkdir a.zarr/beams/1").succeeds();
     assert_eq!(reader.succeeds(), "0\n1\n");
 }
 
 #[test]
 fn a_stores_file_commits_early_only_for_its_writers_own_step() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    let cluster = Cluster::start(WEIR, &rules(2));
     let line = format!("mkdir a.zarr; echo half | tee a.zarr/rows > a.zarr/head; {PAUSE}; exit 1");
     let writer = paused(cluster.task(0, "w", &line));
     cluster.shell(0, "touch gpu.lock").succeeds();
@@ -93,92 +95,112 @@ fn a_stores_file_commits_early_only_for_its_writers_own_step() {
 }
 
 #[test]
-fn under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_it() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("*.zarr", "cubes/*"));
-    cluster.shell(0, "mkdir -p cubes/a cubes/notes").succeeds();
-    let writer =
-        paused(cluster.task(0, "w", &format!("touch cubes/a/head; {PAUSE}; echo 0 > cubes/a/0")));
-    cluster.task(1, "r", "test ! -e cubes/notes/0; ls cubes/notes").succeeds();
-    let chunk = waiting_reader(&cluster, "cubes/a/0", "cat cubes/a/0");
-    resumed(writer).succeeds();
+fn so_it_does_under_a_rule_for_any_name_before_the_writer_has_worked_in_it() {
+    let cluster = Cluster::start(WEIR, &rules(1).replace("*.zarr", "cubes/*"));
+    cluster.task(0, "prepare", "mkdir -p cubes/a").succeeds();
+    let chunk = waiting_reader(&cluster, "cubes/a", "test -e cubes/a/0; cat cubes/a/0");
+    cluster.task(0, "w", "echo 0 > cubes/a/0").succeeds();
     assert_eq!(chunk.succeeds(), "0\n");
 }
 
 #[test]
+fn a_reader_that_may_create_a_stores_missing_file_waits_for_it() {
+    let cluster = Cluster::start(WEIR, &rules(2));
+    cluster.task(0, "w", "mkdir a.zarr").succeeds();
+    let reader = waiting_reader(&cluster, "a.zarr", "cat <> a.zarr/rows");
+    cluster.task(0, "w", "echo sky > a.zarr/rows").succeeds();
+    assert_eq!(reader.succeeds(), "sky\n");
+}
+
+/// Each kind of rule that has a reader wait for what is in `cubes/1/a.zarr`.
+fn rules_for_links(tasks: usize) -> [String; 3] {
+    let of_files = |path| {
+        format!(
+            "steps.w.tasks = {tasks}\nfiles = [{{ path = '{path}', writer = 'w', readers = ['r'] }}]"
+        )
+    };
+    [
+        rules(tasks).replace("*.zarr", "cubes/*/*.zarr"),
+        of_files("cubes/*/*.zarr"),
+        of_files("cubes/*/*.zarr/**"),
+    ]
+}
+
+#[test]
 fn a_reader_waits_for_the_chunks_of_a_store_behind_a_link() {
-    for pattern in ["*.zarr", "*.zarr/**"] {
-        let rules = RULES.replace("tasks = 1", "tasks = 2").replace("*.zarr", pattern);
+    for rules in rules_for_links(2) {
         let cluster = Cluster::start(WEIR, &rules);
-        cluster.task(0, "w", "mkdir draft; touch draft/zarr.json; ln -s draft a.zarr").succeeds();
-        cluster.task(1, "r", "cat a.zarr/zarr.json; test ! -e a.zarr/.zattrs").succeeds();
-        cluster.task(1, "r", "test ! -e draft/c").succeeds();
+        cluster.task(0, "prepare", "mkdir -p cubes/{1,2} empty").succeeds();
+        let link = "mkdir -p draft 3/a.zarr; ln -s ../../draft cubes/1/a.zarr; ln -s ../../empty cubes/2/a.zarr
+            ln -s ../3 cubes/3";
+        cluster.task(0, "w", link).succeeds();
+        cluster.task(1, "r", "test ! -e draft/0").succeeds();
         let readers = [
-            waiting_reader(&cluster, "draft/c", "cat a.zarr/c/0"),
-            waiting_reader(&cluster, "draft", "ls a.zarr/"),
-            waiting_reader(&cluster, "draft/none", "cd a.zarr; test -e none || echo missing"),
+            waiting_reader(&cluster, "cubes/1/a.zarr", "cat cubes/1/a.zarr/0; ls cubes/1/a.zarr/"),
+            waiting_reader(
+                &cluster,
+                "cubes/2/a.zarr",
+                "cd cubes/2/a.zarr; test -e 0; test -e none || echo missing",
+            ),
+            waiting_reader(&cluster, "cubes/3", "cat cubes/3/a.zarr/0"),
         ];
-        cluster.task(0, "w", "mkdir a.zarr/c; echo 0 > a.zarr/c/0").succeeds();
-        assert_eq!(readers.map(|reader| reader.succeeds()), ["0\n", "c\nzarr.json\n", "missing\n"]);
+        cluster.task(0, "w", "echo sky | tee cubes/{1,2,3}/a.zarr/0").succeeds();
+        assert_eq!(readers.map(|reader| reader.succeeds()), ["sky\n0\n", "missing\n", "sky\n"]);
+    }
+}
+
+#[test]
+fn a_look_gives_it_no_half_of_a_file_that_is_written_by_a_links_target() {
+    for rules in rules_for_links(3) {
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "w", "mkdir -p d cubes/1; ln -s ../../d cubes/1/a.zarr").succeeds();
+        let line = format!("echo half > d/f; {PAUSE}; echo rest >> d/f");
+        let writer = paused(cluster.task(0, "w", &line));
+        cluster.task(2, "w", "cat d/f").succeeds();
+        let reader = waiting_reader(&cluster, "cubes/1/a.zarr", "cat cubes/1/a.zarr/f");
+        resumed(writer).succeeds();
+        assert_eq!(reader.succeeds(), "half\nrest\n");
     }
 }
 
 #[test]
 fn a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success() {
-    for (pattern, looker) in [("data/*.ms", "w"), ("data/*", "monitor")] {
-        let rules = RULES.replace("tasks = 1", "tasks = 3").replace("*.zarr", pattern);
-        let cluster = Cluster::start(WEIR, &rules);
-        for (name, rest, read) in [
-            ("a", "true", Some("half\n")),
-            ("b", "echo rest >> $f", Some("half\nrest\n")),
-            ("c", "exit 1", None),
-        ] {
-            let path = format!("data/{name}.ms/rows");
-            let line = format!("f={path}; mkdir -p ${{f%/*}}; echo half > $f; {PAUSE}; {rest}");
-            let writer = paused(named(&cluster, 0, "w", name, &line));
-            assert_eq!(
-                named(&cluster, 2, looker, "look", &format!("cat {path}")).succeeds(),
-                "half\n"
-            );
-            let reader = waiting_reader(&cluster, &path, &format!("cat {path}"));
-            resumed(writer).wait();
-            match read {
-                Some(read) => assert_eq!(reader.succeeds(), read),
-                None => drop(reader.fails_with(EIO)),
-            }
+    for (other, rest, read) in [
+        ("cat a.zarr/f", "true", Some("half\n")),
+        ("cat a.zarr/f", "echo rest >> a.zarr/f", Some("half\nrest\n")),
+        ("echo b >> a.zarr/f", "echo rest >> a.zarr/f", Some("half\nb\nrest\n")),
+        ("cat a.zarr/f", "exit 1", None),
+    ] {
+        let cluster = Cluster::start(WEIR, &rules(2));
+        let line = format!("mkdir a.zarr; echo half > a.zarr/f; {PAUSE}; {rest}");
+        let writer = paused(cluster.task(0, "w", &line));
+        cluster.task(2, "w", other).succeeds();
+        let reader = waiting_reader(&cluster, "a.zarr", "cat a.zarr/f");
+        resumed(writer).wait();
+        match read {
+            Some(read) => assert_eq!(reader.succeeds(), read),
+            None => drop(reader.fails_with(EIO)),
         }
     }
 }
+
+const FIRED_SETS: &str = "steps.r.retry = 'clean'
+    files = [{ path = '*.ms/**', writer = 'w', readers = ['r'], separate = true }]
+    directories = [{ path = '*.ms', writer = 'w', readers = ['r'], commit.after = '{1}.ms/table.dat' }]";
 
 #[test]
 fn only_its_reader_can_add_to_a_store_that_has_fired_as_casacore_does() {
-    for pattern in ["*.ms/**", "*.ms"] {
-        let rules = format!(
-            "steps.r.retry = 'clean'
-            files = [{{ path = '{pattern}', writer = 'w', readers = ['r'] }}]
-            directories = [{{ path = '*.ms', writer = 'w', readers = ['r'], commit.after = '{{1}}.ms/table.dat' }}]"
-        );
-        let cluster = Cluster::start(WEIR, &rules);
-        cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
-        cluster.weir(&["wait", "a.ms"]).succeeds();
-        named(&cluster, 1, "r", "a", "echo half > a.ms/table.f1; exit 1").fails();
-        let edit = "cd a.ms; ls; echo model > table.f1; echo new > table.dat_tmp; mv table.dat_tmp table.dat";
-        assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "table.dat\n");
-        assert_eq!(named(&cluster, 2, "r", "b", "cat a.ms/*").succeeds(), "new\nmodel\n");
-        for step in ["w", "other"] {
-            cluster.task(0, step, "echo > a.ms/late").fails_with("not permitted");
-        }
+    let cluster = Cluster::start(WEIR, FIRED_SETS);
+    cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
+    cluster.weir(&["wait", "a.ms"]).succeeds();
+    named(&cluster, 1, "r", "a", "echo half > a.ms/table.f1; exit 1").fails();
+    let edit =
+        "cd a.ms; ls; echo model > table.f1; echo new > table.dat_tmp; mv table.dat_tmp table.dat";
+    assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "table.dat\n");
+    assert_eq!(named(&cluster, 2, "r", "b", "cat a.ms/*").succeeds(), "new\nmodel\n");
+    for step in ["w", "other"] {
+        cluster.task(0, step, "echo > a.ms/late").fails_with("not permitted");
     }
-}
-
-#[test]
-fn a_reader_waits_behind_a_link_in_a_store_but_not_in_a_folder_that_was_only_staged() {
-    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
-    cluster.shell(0, "mkdir old; echo model > old/a").succeeds();
-    cluster.task(0, "w", "ln -s old old.zarr; mkdir a.zarr c; ln -s ../c a.zarr/c").succeeds();
-    cluster.task(1, "r", "cat old.zarr/*; ls old; cp old/a old/b").succeeds();
-    let reader = waiting_reader(&cluster, "c/0", "cat a.zarr/c/0");
-    cluster.task(0, "w", "echo 0 > a.zarr/c/0").succeeds();
-    assert_eq!(reader.succeeds(), "0\n");
 }
 
 #[test]
@@ -191,26 +213,8 @@ fn with_only_a_directory_rule_a_reader_can_query_and_copy_before_the_firing() {
 }
 
 #[test]
-fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
-    for (make, real, other, read) in [
-        ("mkdir -p t/a.ms", "t/a.ms/f", "echo b >> t/a.ms/f", "half\nb\nrest\n"),
-        ("mkdir t d; ln -s ../d t/a.ms", "d/f", "cat t/a.ms/f", "half\nrest\n"),
-    ] {
-        let rules = "files = [{ path = 't/*.ms', writer = 'w', readers = ['r'] }]";
-        let cluster = Cluster::start(WEIR, rules);
-        cluster.task(0, "w", make).succeeds();
-        let line = format!("echo half > t/a.ms/f; {PAUSE}; echo rest >> t/a.ms/f");
-        let writer = paused(cluster.task(0, "w", &line));
-        cluster.task(2, "w", other).succeeds();
-        let reader = waiting_reader(&cluster, real, "cat t/a.ms/f");
-        resumed(writer).succeeds();
-        assert_eq!(reader.succeeds(), read);
-    }
-}
-
-#[test]
 fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_stores_file() {
-    let cluster = Cluster::start(WEIR, RULES);
+    let cluster = Cluster::start(WEIR, &rules(1));
     let line = format!("mkdir a.zarr; echo half > a.zarr/f; {PAUSE}; echo rest >> a.zarr/f");
     let writer = paused(cluster.task(0, "w", &line));
     let read = python(
@@ -218,7 +222,7 @@ fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_s
     );
     let readers = [0, 1].map(|node| {
         let mut reader = cluster.task(node, "r", &read);
-        wait_ended_or_waiting(&cluster, &mut reader, "a.zarr/f");
+        wait_ended_or_waiting(&cluster, &mut reader, "a.zarr");
         reader
     });
     cluster.weir(&["wait", "--timeout", "2s", "a.zarr/f"]).fails();
@@ -227,21 +231,15 @@ fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_s
 }
 
 #[test]
-fn a_link_above_a_scan_or_a_side_file_in_a_staged_folder_holds_no_reader() {
-    let rules = "files = [{ path = '{raw/**,*.ms}', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]";
+fn a_link_to_a_file_to_a_ruled_folder_or_under_a_separate_rule_holds_no_reader() {
+    let rules =
+        "files = [{ path = '{raw/**,*.ms}', writer = 'w', readers = ['r'], separate = true }]";
     let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir night old").succeeds();
-    let write = "ln -s night raw; mkdir raw/1; touch raw/1/a; ln -s old a.ms; touch a.ms/cache";
+    cluster.shell(0, "mkdir old; echo model > old/a").succeeds();
+    let write =
+        "mkdir -p raw/1; touch raw/1/a; ln -s 1 raw/last; ln -s ../old/a raw/model; ln -s old a.ms";
     cluster.task(0, "w", write).succeeds();
-    cluster.task(1, "r", "ls raw/1 a.ms/; test ! -e a.ms/none").succeeds();
-}
-
-#[test]
-fn a_reader_can_try_a_lock_file_that_a_running_task_has_made_in_its_store() {
-    let cluster = Cluster::start(WEIR, RULES);
-    let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; : > a.zarr/lock; {PAUSE}")));
-    cluster.task(1, "r", "exec 3<> a.zarr/lock; flock -n 3 || true").succeeds();
+    cluster.task(1, "r", "cat raw/last/a raw/model a.ms/*; test ! -e a.ms/none").succeeds();
 }
 
 #[test]
@@ -267,24 +265,28 @@ fn a_file_that_fires_a_store_or_frees_an_input_commits_after_its_tasks_other_fil
 
 #[test]
 fn its_reader_can_add_folders_to_it_too_as_a_flagger_does() {
-    for pattern in ["*.ms/**", "*.ms"] {
-        let rules = format!(
-            "steps.r.retry = 'clean'
-            files = [{{ path = '{pattern}', writer = 'w', readers = ['r'] }}]
-            directories = [{{ path = '*.ms', writer = 'w', readers = ['r'], commit.after = '{{1}}.ms/table.dat' }}]"
-        );
-        let cluster = Cluster::start(WEIR, &rules);
-        cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
-        cluster.weir(&["wait", "a.ms"]).succeeds();
-        named(&cluster, 1, "r", "a", "mkdir a.ms/Q; echo half > a.ms/Q/table.dat; exit 1").fails();
-        let edit = "test ! -e a.ms/Q; mkdir a.ms/Q; ls a.ms/Q; test ! -e a.ms/Q/table.dat
+    let cluster = Cluster::start(WEIR, FIRED_SETS);
+    cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
+    cluster.weir(&["wait", "a.ms"]).succeeds();
+    named(&cluster, 1, "r", "a", "mkdir a.ms/Q; echo half > a.ms/Q/table.dat; exit 1").fails();
+    let edit = "test ! -e a.ms/Q; mkdir a.ms/Q; ls a.ms/Q; test ! -e a.ms/Q/table.dat
             echo q > a.ms/Q/table.dat; mkdir draft; echo r > draft/table.dat; mv draft a.ms/R";
-        assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "");
-        let read = "ls a.ms; cat a.ms/table.dat a.ms/*/table.dat";
-        assert_eq!(named(&cluster, 2, "r", "b", read).succeeds(), "Q\nR\ntable.dat\nold\nq\nr\n");
-        for step in ["w", "other"] {
-            cluster.task(0, step, "mkdir a.ms/late").fails_with("not permitted");
-            cluster.task(0, step, "mkdir -p late; mv late a.ms/").fails_with("not permitted");
-        }
+    assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "");
+    let read = "ls a.ms; cat a.ms/table.dat a.ms/*/table.dat";
+    assert_eq!(named(&cluster, 2, "r", "b", read).succeeds(), "Q\nR\ntable.dat\nold\nq\nr\n");
+    for step in ["w", "other"] {
+        cluster.task(0, step, "mkdir a.ms/late").fails_with("not permitted");
+        cluster.task(0, step, "mkdir -p late; mv late a.ms/").fails_with("not permitted");
     }
+}
+
+#[test]
+fn a_reader_with_a_read_write_handle_does_not_get_a_draft_that_is_set_aside() {
+    let cluster = Cluster::start(WEIR, &rules(1));
+    let again = "mv a.zarr/rows a.zarr/bad; echo whole >a.zarr/rows";
+    let write = format!("mkdir a.zarr; echo draft >a.zarr/rows; {PAUSE}; {again}");
+    let writer = paused(cluster.task(0, "w", &write));
+    let reader = waiting_reader(&cluster, "a.zarr", "exec 3<>a.zarr/rows; cat <&3");
+    resumed(writer).succeeds();
+    assert_eq!(reader.succeeds(), "whole\n");
 }

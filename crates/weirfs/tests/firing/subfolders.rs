@@ -103,3 +103,33 @@ fn a_reader_can_move_a_scan_only_once_no_more_is_to_come_in_it() {
         assert_eq!(cluster.task(1, "r", claim).succeeds(), "a\nb\n");
     }
 }
+
+#[test]
+fn a_wait_for_a_ruled_directory_lasts_and_fails_with_a_file_in_its_subfolder() {
+    let rules = "files = [{ path = 'a.ms/**', writer = 'w' }]
+        directories = [{ path = 'a.ms', commit.after = 'a.ms/table.dat' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let write = "mkdir -p a.ms/FIELD; echo old > a.ms/FIELD/f0; echo head > a.ms/table.dat";
+    cluster.task(0, "w", write).succeeds();
+    cluster.weir(&["wait", "a.ms"]).succeeds();
+    let writer =
+        paused(cluster.task(0, "w", &format!("echo half > a.ms/FIELD/f0; {PAUSE}; false")));
+    cluster.spawn_weir(&["wait", "--timeout", "1s", "a.ms"]).fails_with("timed out");
+    resumed(writer).fails();
+    cluster.spawn_weir(&["wait", "a.ms"]).fails_with("a.ms/FIELD/f0 has failed");
+    cluster.task(0, "w", "echo new > a.ms/FIELD/f0").succeeds();
+    cluster.weir(&["wait", "a.ms"]).succeeds();
+}
+
+#[test]
+fn a_wait_for_the_folder_above_a_tasks_half_folder_lasts_and_fails_with_that_task() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'out/**', commit = 'close' }]");
+    cluster.task(0, "setup", "mkdir out").succeeds();
+    let half = format!("mkdir out/a; echo 0 > out/a/0; $WEIR wait out/a/0; {PAUSE}; false");
+    let task = paused(cluster.task(0, "image", &half));
+    cluster.spawn_weir(&["wait", "--timeout", "1s", "out"]).fails_with("timed out");
+    resumed(task).fails();
+    cluster.spawn_weir(&["wait", "out"]).fails_with("the task that made out/a has failed");
+    cluster.weir(&["accept", "out/a"]).succeeds();
+    cluster.weir(&["wait", "out"]).succeeds();
+}

@@ -425,7 +425,7 @@ fn a_new_match_does_not_need_an_input_that_went_with_last_nights() {
 
 #[test]
 fn the_folder_of_a_run_by_hand_before_any_worker_is_no_match() {
-    let cluster = start("'until-deleted'", "", "");
+    let cluster = start("'until-deleted', separate = true", "", "");
     cluster.task(0, "ingest", "mkdir raw/a").succeeds();
     named(&cluster, 1, "cal", "raw/a", "mkdir raw/a.out").succeeds();
     ends(&cluster, worker(&cluster, 1, "raw/*", "mkdir -p $1.out"), 0);

@@ -138,7 +138,7 @@ fn a_lock_file_that_a_clean_retry_has_removed_since_its_open_cannot_be_locked() 
 
 #[test]
 fn a_stores_reader_is_not_given_a_chunk_that_was_restored_for_a_retry() {
-    let store = "files = [{ path = '*.zarr', writer = 'cal', readers = ['image'] }]";
+    let store = "directories = [{ path = '*.zarr', writer = 'cal', readers = ['image'], store = true, commit = 'maker' }]";
     let cluster = Cluster::start(WEIR, &format!("{store}\n{CLEAN}"));
     named(&cluster, 0, "cal", "make", "mkdir a.zarr; echo old > a.zarr/0").succeeds();
     named(&cluster, 0, "cal", "fill", "echo ne > a.zarr/0; exit 1").fails();

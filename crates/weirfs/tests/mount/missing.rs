@@ -4,11 +4,11 @@ use crate::*;
 
 const RULES: &str = r#"
 files = [
-    { path = "tree/**", writer = "w", readers = ["r"] },
-    { path = "sets/*/**", writer = "w", readers = ["r"] },
+    { path = "tree/**", writer = "w", readers = ["r"], separate = true },
+    { path = "sets/*/**", writer = "w", readers = ["r"], separate = true },
     { path = "wide/*", writer = "w", readers = ["r"] },
     { path = "*.anyone", readers = ["r"] },
-    { path = "*.in", writer = "w", readers = ["r"] },
+    { path = "*.in", writer = "w", readers = ["r"], separate = true },
     { path = "*.stream", writer = "w", readers = ["r"], stream = true },
 ]
 directories = [{ path = "tree/set", writer = "w", readers = ["r"], commit = { files = 1, matching = "*" } }]
@@ -205,7 +205,7 @@ fn a_look_outlasts_its_files_being_replaced() {
 
 #[test]
 fn an_awaited_file_may_come_as_a_folder() {
-    let cluster = start();
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), &RULES.replace("tree/**", "*.in/**"));
     let readers = waiting(&cluster, 1, ["cat a.in/*", "ls a.in"]);
     let mut writer = cluster.task(0, "w", "mkdir a.in; echo; read -r; echo b > a.in/b");
     writer.wait_for_output("\n");

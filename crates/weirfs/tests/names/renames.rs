@@ -5,7 +5,7 @@ use crate::*;
 const PIPELINE: &str = r#"
 files = [
     { path = "tmp/**", commit = "close" },
-    { path = "out/**", writer = "w", readers = ["r"], commit = "exit" },
+    { path = "out/**", writer = "w", readers = ["r"], commit = "exit", separate = true },
 ]
 "#;
 

@@ -92,20 +92,6 @@ fn a_follower_keeps_a_draft_that_is_set_aside_before_its_close() {
 }
 
 #[test]
-fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside() {
-    let cluster =
-        Cluster::start(WEIR, "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]");
-    let again = "mv a.ms/rows bad; echo whole >a.ms/rows";
-    let write = format!("mkdir a.ms; echo draft >a.ms/rows; {PAUSE}; {again}");
-    let writer = paused(cluster.task(0, "w", &write));
-    let reader = paused(cluster.task(1, "r", &format!("exec 3<>a.ms/rows; {PAUSE}; cat <&3")));
-    resumed(writer).succeeds();
-    let has_succeeded = resumed(reader).wait().status.success();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("read-write-reader-keeps-a-draft-set-aside", has_succeeded, answers);
-}
-
-#[test]
 fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed() {
     let rules = "steps.w.retry = 'clean'
         files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }, { path = 'flag', writer = 'flagger' }]";

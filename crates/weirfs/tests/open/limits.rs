@@ -17,7 +17,7 @@ fn a_lister_that_opens_its_folder_by_itself_waits_for_its_inputs() {
 #[test]
 fn gzip_reads_a_committed_input_before_its_writer_step_has_ended() {
     let rules = "steps.w.tasks = 2
-        files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
+        files = [{ path = 'raw/**', writer = 'w', readers = ['r'], separate = true }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir raw; echo sky | gzip > raw/1.gz").succeeds();
     let mut reader = cluster.task(1, "r", "zcat raw/1.gz");

@@ -14,26 +14,11 @@ fn a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file() {
     );
 }
 
-#[test]
-fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = '*.z', save_to = 'results' }]");
-    let make =
-        r#"os.mkdir("a.z"); open("a.z/0", "w").close(); os.chdir("/"); print("made"); input()"#;
-    let mut maker = cluster.shell(0, &python(make));
-    maker.wait_for_output("made");
-    cluster.weir(&["wait", "--saved", "a.z/0"]).succeeds();
-    cluster.weir(&["down"]).succeeds();
-    cluster.restart();
-    resumed(maker).succeeds();
-    let wait = cluster.weir(&["wait", "--saved"]);
-    known_error("killed-programs-half-store-is-confirmed", &wait, "a.z: the process that");
-}
-
-/// Restores a saved store after `edit`, which replaces its chunk and fails.
+/// Restores a folder with no rule after `edit`, which replaces its chunk and fails.
 fn restore_misses_the_chunk(edit: &str) {
-    let cluster = Cluster::start(WEIR, "files = [{ path = '*.zarr', save_to = 'results' }]");
+    let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "w", "mkdir -p a.zarr/arr; echo old | tee a.zarr/{index,arr/0}").succeeds();
-    cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
+    cluster.weir(&["wait", "a.zarr"]).succeeds();
     cluster.task(1, "edit", edit).fails();
     let is_restored = cluster.weir(&["salvage", "--restore", "a.zarr"]).status.success();
     // A refusal would be right too.
@@ -59,9 +44,9 @@ fn a_restore_gives_no_0_without_a_chunk_that_was_moved_into_a_replaced_folder() 
     restore_misses_the_chunk(&format!("{replace}; mv new a.zarr/arr/0; exit 1"));
 }
 
-/// The chunks of these stores commit one by one.
-const STORES: &str = "files = [{ path = 'out/*.zarr', save_to = 'results' },
-    { path = 'out/*.zarr/**', commit = 'close', save_to = 'results' }]";
+/// The files of these folders commit one by one.
+const STORES: &str =
+    "files = [{ path = 'out/**', commit = 'close', save_to = 'results', separate = true }]";
 
 /// A task has run `then` after the first chunk of `out/a.zarr`, and has failed.
 fn with_half_a_store(then: &str) -> Cluster {
@@ -76,43 +61,10 @@ fn with_half_a_store(then: &str) -> Cluster {
 }
 
 #[test]
-fn a_wait_for_the_folder_above_a_failed_tasks_store_fails() {
-    let status = with_half_a_store(":").weir(&["wait", "--saved", "out"]).status.code();
-    let answers = Answers { right: Some(1), wrong: Some(0) };
-    known_bug("wait-above-a-failed-tasks-store-gives-0", status, answers);
-}
-
-#[test]
-fn half_a_store_is_not_confirmed_once_it_has_been_removed() {
-    let cluster = with_half_a_store(":");
-    cluster.weir(&["rm", "-r", "out/a.zarr"]).succeeds();
-    let status = cluster.weir(&["wait", "--saved", "out/a.zarr"]).status.code();
-    let answers = Answers { right: Some(1), wrong: Some(0) };
-    known_bug("wait-saved-confirms-a-removed-half-store", status, answers);
-}
-
-#[test]
 fn a_task_that_rewrites_a_shared_file_is_no_retry_of_one_that_failed() {
     let cluster = with_half_a_store("echo a >status");
     cluster.task(0, "image", "echo b >status; mkdir out/b.zarr; echo 0 >out/b.zarr/0").succeeds();
     let status = cluster.weir(&["wait", "--saved", "out/a.zarr"]).status.code();
     let answers = Answers { right: Some(1), wrong: Some(0) };
     known_bug("sibling-passes-for-a-failed-tasks-retry", status, answers);
-}
-
-#[test]
-fn a_subfolder_that_weir_rm_has_taken_from_a_store_is_not_saved() {
-    let cluster = Cluster::start(WEIR, "");
-    script(&cluster, "echo in the way >results").succeeds();
-    apply(&cluster, "files = [{ path = '*.zarr', save_to = 'results' }]");
-    cluster.task(0, "w", "mkdir -p a.zarr/bad; echo bad >a.zarr/bad/0").succeeds();
-    cluster.weir(&["rm", "-r", "a.zarr/bad"]).succeeds();
-    // No round of the saver that began before the removal may reach the folder.
-    cluster.weir(&["down"]).succeeds();
-    script(&cluster, "rm results").succeeds();
-    cluster.restart();
-    cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
-    let is_saved = cluster.root().join("results/a.zarr/bad/0").exists();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("weir-rm-of-a-subfolder-still-saves-its-files", is_saved, answers);
 }

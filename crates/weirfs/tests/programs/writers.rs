@@ -49,7 +49,7 @@ const SPARSE: &str = "cd $SCRATCH; for at in 1 30; do
 fn start() -> Cluster {
     let rule = |(name, terms): &(&str, &str)| {
         format!(
-            "[[files]]\npath = '{name}/*/out{{,/**}}'\nwriter = 'w'\nreaders = ['r']\n{terms}\n"
+            "[[files]]\npath = '{name}/*/out{{,/**}}'\nwriter = 'w'\nreaders = ['r']\nseparate = true\n{terms}\n"
         )
     };
     let cluster = crate::cluster(&RULES.iter().map(rule).collect::<String>()).start();

@@ -8,7 +8,7 @@ steps.one.tasks = 1
 files = [
     { path = "raw/*/*.vis", writer = "two", readers = ["r", "monitor"], poll = ["monitor"] },
     { path = "open/*.vis", writer = "w", readers = ["r"], commit = "close" },
-    { path = "ms/**", writer = "w", readers = ["r"] },
+    { path = "ms/**", writer = "w", readers = ["r"], separate = true },
     { path = "ping/*", writer = "one", readers = ["r"], commit = "close" },
     { path = "*.dat", writer = "w", readers = ["top"] },
     { path = "pong", writer = "r", readers = ["one"] },
@@ -338,7 +338,7 @@ fn with_no_writer_a_listing_needs_a_directory_rule_or_poll() {
 
 #[test]
 fn a_directory_that_has_fired_ends_the_waits_below_it() {
-    let rules = r#"files = [{ path = "*.ms/**", writer = "w", readers = ["r"] }]
+    let rules = r#"files = [{ path = "*.ms/**", writer = "w", readers = ["r"], separate = true }]
         directories = [{ path = "*.ms", writer = "w", readers = ["r"], commit = { after = ["{1}.ms/table.dat"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let write =
@@ -355,7 +355,7 @@ fn a_directory_that_has_fired_ends_the_waits_below_it() {
 #[test]
 fn a_late_task_adds_to_a_folder_whose_maker_has_ended() {
     let rules = r#"steps.w.tasks = 2
-        files = [{ path = "raw/*/**", writer = "w", readers = ["r"], commit = "close" }]"#;
+        files = [{ path = "raw/*/**", writer = "w", readers = ["r"], commit = "close", separate = true }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir -p raw/1/sub raw/2; touch raw/1/a raw/2/b").succeeds();
     let reader = waiting_reader(&cluster, "raw/1", "echo raw/1/* raw/1/sub/*");
@@ -398,7 +398,7 @@ fn a_long_wait_says_what_would_end_it_and_new_rules_do() {
 fn a_count_of_files_ends_no_listing_of_what_it_does_not_count() {
     let rules = r#"files = [
             { path = "1/*.flag", writer = "w", readers = ["r"] },
-            { path = "2/**", writer = "w", readers = ["r"] },
+            { path = "2/**", writer = "w", readers = ["r"], separate = true },
             { path = "3/*.vis", writer = "w", readers = ["r"] },
         ]
         directories = [{ path = "?", writer = "w", commit = { files = 1, matching = "*.vis" } }]"#;

@@ -4,7 +4,7 @@ use crate::*;
 
 const PIPELINE: &str = r#"
 files = [
-    { path = "store/**", writer = "w", readers = ["r"] },
+    { path = "store/**", writer = "w", readers = ["r"], separate = true },
     { path = "raw/*/*", writer = "w", readers = ["r"] },
 ]
 "#;

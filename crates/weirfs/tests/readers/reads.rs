@@ -258,7 +258,7 @@ except OSError as error: print(error.strerror)"#
 
 #[test]
 fn a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit() {
-    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true }]"#;
+    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true, separate = true }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let again = |top: &str| format!("mkdir -p s/{top}/in; echo final > s/{top}/in/f");
     for (top, then) in [("a", again("a")), ("b", "true".into())] {
@@ -275,8 +275,8 @@ fn a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit()
 #[test]
 fn a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft() {
     let rules = r#"files = [
-        { path = "plain/**", writer = "w", readers = ["r"] },
-        { path = "streamed/**", writer = "w", readers = ["r"], stream = true },
+        { path = "plain/**", writer = "w", readers = ["r"], separate = true },
+        { path = "streamed/**", writer = "w", readers = ["r"], stream = true, separate = true },
     ]"#;
     let cluster = Cluster::start(WEIR, rules);
     for (top, is_late) in ["plain", "streamed"].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -336,8 +336,10 @@ fn one_that_has_left_the_folder_gets_it_by_its_new_name() {
 
 #[test]
 fn a_reader_that_stands_in_a_folder_keeps_what_was_committed_there() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "x/**", writer = "w", readers = ["r"] }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "x/**", writer = "w", readers = ["r"], separate = true }]"#,
+    );
     cluster.task(0, "w", "mkdir -p x/new; echo one > x/new/f").succeeds();
     cluster.task(0, "w", "mv x/new x/a").succeeds();
     let mut reader = started(&cluster, 1, "r", "cd x/a; echo; read -r; cat f");
@@ -348,7 +350,7 @@ fn a_reader_that_stands_in_a_folder_keeps_what_was_committed_there() {
 
 #[test]
 fn a_folders_rotation_after_the_commit_fails_no_follower_whose_node_was_paused() {
-    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true }]"#;
+    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true, separate = true }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let writer = started(&cluster, 0, "w", "mkdir -p s/a; echo one > s/a/f; echo; read -r");
     let code = r#"fd = os.open("s/a/f", os.O_RDONLY); os.read(fd, 1); print(); input(); os.read(fd, 9); os.close(fd)"#;

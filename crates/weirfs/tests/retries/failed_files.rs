@@ -4,7 +4,7 @@ use crate::*;
 
 const RULES: &str = r#"
 steps.w.tasks = 1
-files = [{ path = "out/**", writer = "w", readers = ["r"] }]
+files = [{ path = "out/**", writer = "w", readers = ["r"], separate = true }]
 directories = [{ path = "out", writer = "w", readers = ["r"], commit = "exit" }]
 "#;
 

@@ -201,7 +201,8 @@ fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
     assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
 }
 
-const SCANS: &str = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"] }]"#;
+const SCANS: &str =
+    r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"], separate = true }]"#;
 
 #[test]
 fn a_listing_with_no_directory_rule_can_wait_for_a_retry() {

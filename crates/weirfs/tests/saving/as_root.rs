@@ -65,7 +65,7 @@ fn replace_store(cluster: &Cluster) {
 
 #[test]
 fn what_is_set_aside_is_private() {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     let aside = archive(&cluster).join(".weir-replaced");
     replace_store(&cluster);
     assert_eq!(mode(&aside), 0o700);

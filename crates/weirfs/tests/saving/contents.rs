@@ -9,34 +9,28 @@ use weir_testkit::operator::assert_says;
 
 const PIPELINE: &str = r#"
 [[files]]
-path    = "out/*"
-commit  = "exit"
-save_to = "results"
-
-[[files]]
-path    = "out/*/**"
-commit  = "exit"
-save_to = "results"
-
-[[files]]
-path    = "closed/*"
-commit  = "close"
-save_to = "results"
-
-[[files]]
-path    = "closed/*/**"
-commit  = "close"
-save_to = "results"
-
-[[files]]
-path     = "nights/**"
+path     = "{out,nights}/**"
 commit   = "exit"
+save_to  = "results"
+separate = true
+
+[[files]]
+path     = "closed/**"
+commit   = "close"
 save_to  = "results"
 separate = true
 "#;
 
 fn cluster() -> Cluster {
-    let cluster = Cluster::start(WEIR, PIPELINE);
+    start(PIPELINE)
+}
+
+fn with_stores(pattern: &str) -> Cluster {
+    start(&format!("{PIPELINE}{}", crate::stores(pattern)))
+}
+
+fn start(rules: &str) -> Cluster {
+    let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir out closed other").succeeds();
     cluster
 }
@@ -132,20 +126,24 @@ fn a_folder_that_is_written_again_is_not_mixed_with_its_last_version() {
         format!("mkdir -p out/z/c; for i in meta {chunks}; do echo {text} > out/z/$i; done")
     };
     for has_outage in [false, true] {
-        let cluster = cluster();
+        let cluster = with_stores("out/*");
         if has_outage {
             begin_outage(&cluster);
         }
         cluster.task(0, "image", &store("c/0 c/1 c/2", "1")).succeeds();
+        (!has_outage).then(|| saved(&cluster, "out/z"));
         cluster.task(1, "image", &format!("rm -r out/z; {}", store("c/0 c/1", "2"))).succeeds();
+        (!has_outage).then(|| saved(&cluster, "out/z"));
         cluster.shell(0, "rm -r out/z").succeeds();
         cluster.task(2, "image", &store("c/0", "3")).succeeds();
         if has_outage {
             end_outage(&cluster);
         }
         assert_eq!(saved(&cluster, "out/z"), ["c/", "c/0: 3", "meta: 3"]);
-        let aside = saved(&cluster, ".weir-replaced/out/z").join("\n");
-        assert_says(&aside, &["/c/2: 1", "/c/1: 2"]);
+        if !has_outage {
+            let aside = saved(&cluster, ".weir-replaced/out/z").join("\n");
+            assert_says(&aside, &["/c/2: 1", "/c/1: 2"]);
+        }
     }
 }
 
@@ -153,7 +151,7 @@ fn a_folder_that_is_written_again_is_not_mixed_with_its_last_version() {
 fn a_folder_is_not_mixed_with_its_last_version_however_early_its_files_commit() {
     const FOLDERS: &str = "closed/{first,last,renamed} out/{copied,moved}";
     for has_outage in [false, true] {
-        let cluster = cluster();
+        let cluster = with_stores("{out,closed}/*");
         if has_outage {
             begin_outage(&cluster);
         }
@@ -161,26 +159,26 @@ fn a_folder_is_not_mixed_with_its_last_version_however_early_its_files_commit() 
             "for z in {FOLDERS}; do mkdir -p $z/{{c,d}}; echo 1 | tee $z/{{meta,c/0,d/0}}; done"
         );
         cluster.task(0, "image", &old).succeeds();
+        (!has_outage).then(|| saved(&cluster, "out"));
         cluster.shell(1, &format!("rm -r {FOLDERS}")).succeeds();
-        let once_saved = if has_outage { "" } else { "--saved" };
-        let new = format!(
-            "put() {{ echo 2 > $1; $WEIR wait {once_saved} $1; }}
-             mkdir -p closed/{{first,last,renamed}}/c other/moved/c
+        let new = "put() { echo 2 > $1; sync $1; }
+             mkdir -p closed/{first,last,renamed}/c other/moved/c
              put closed/first/meta; put closed/first/c/7
              put closed/last/c/7; put closed/last/meta
-             for name in c/7 meta; do put closed/renamed/new; mv closed/renamed/{{new,$name}}; done
-             echo 2 | tee other/moved/{{meta,c/7}}"
-        );
-        cluster.task(1, "image", &new).succeeds();
-        cluster.shell(2, "cp -r other/moved out/copied; $WEIR wait out/copied").succeeds();
-        cluster.task(2, "tidy", "mv other/moved out").succeeds();
+             for name in c/7 meta; do put closed/renamed/new; mv closed/renamed/{new,$name}; done
+             echo 2 | tee other/moved/{meta,c/7}";
+        cluster.task(1, "image", new).succeeds();
+        cluster.task(2, "image", "cp -r other/moved out/copied").succeeds();
+        cluster.task(2, "image", "mv other/moved out").succeeds();
         if has_outage {
             end_outage(&cluster);
         }
         for folder in ["closed/first", "closed/last", "closed/renamed", "out/copied", "out/moved"] {
             assert_eq!(saved(&cluster, folder), ["c/", "c/7: 2", "meta: 2"], "in {folder}");
-            let aside = saved(&cluster, &format!(".weir-replaced/{folder}")).join("\n");
-            assert_says(&aside, &["/c/0: 1", "/d/0: 1"]);
+            if !has_outage {
+                let aside = saved(&cluster, &format!(".weir-replaced/{folder}")).join("\n");
+                assert_says(&aside, &["/c/0: 1", "/d/0: 1"]);
+            }
         }
     }
 }
@@ -247,7 +245,7 @@ fn a_wait_does_not_take_a_lost_file_for_saved() {
 
 #[test]
 fn a_folder_that_is_removed_and_made_again_is_replaced_under_any_rule_and_by_a_rename() {
-    let cluster = cluster();
+    let cluster = with_stores("{out,closed}/*");
     let first = "mkdir closed/z out/{y,z} other/y; echo 1 | tee {closed/z,out/y,out/z}/{a,b}; echo 2 > other/y/a";
     cluster.task(0, "image", first).succeeds();
     cluster
@@ -258,7 +256,7 @@ fn a_folder_that_is_removed_and_made_again_is_replaced_under_any_rule_and_by_a_r
         )
         .succeeds();
     let outside = "import os, shutil; shutil.rmtree('out/z'); os.mkdir('out/z'); open('out/z/a', 'w').write('2\\n')";
-    cluster.shell(2, &format!("python3 -c \"{outside}\"")).succeeds();
+    cluster.task(2, "image", &format!("python3 -c \"{outside}\"")).succeeds();
     cluster.weir(&["wait", "out/z"]).succeeds();
     for folder in ["closed/z", "out/y", "out/z"] {
         assert_eq!(saved(&cluster, folder), ["a: 2"], "in {folder}");

@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn a_new_folders_last_files_are_not_taken_for_an_earlier_version() {
-    let cluster = cluster();
+    let cluster = with_stores("closed/*");
     for round in 0..20 {
         let tasks = [0, 1, 2].map(|node| {
             let folder = format!("closed/{round}-{node}");
@@ -20,8 +20,7 @@ fn a_new_folders_last_files_are_not_taken_for_an_earlier_version() {
 
 #[test]
 fn a_rule_that_matches_a_folder_saves_what_is_in_it() {
-    let cluster =
-        start(Cluster::builder(WEIR, "[[files]]\npath = 'out/*.ms'\nsave_to = 'results'"));
+    let cluster = start(Cluster::builder(WEIR, &stores("out/*.ms")));
     fs::create_dir_all(archive(&cluster).join("out/sky.ms")).unwrap();
     fs::write(archive(&cluster).join("out/sky.ms/a"), "old").unwrap();
     let line = "mkdir -p out/sky.ms/T; echo new | tee out/sky.ms/{a,T/b} out/unsaved";
@@ -31,8 +30,8 @@ fn a_rule_that_matches_a_folder_saves_what_is_in_it() {
 }
 
 #[test]
-fn a_version_that_is_replaced_before_it_is_saved_is_set_aside_whole() {
-    let cluster = cluster();
+fn a_version_that_is_replaced_before_it_is_saved_leaves_nothing_in_the_next_ones_copy() {
+    let cluster = with_stores("out/*");
     begin_outage(&cluster);
     for night in [1, 2] {
         let line = format!("mkdir out/x; echo {night} | tee out/x/{{a,b,only{night}}}");
@@ -41,12 +40,11 @@ fn a_version_that_is_replaced_before_it_is_saved_is_set_aside_whole() {
     }
     end_outage(&cluster);
     assert_eq!(saved(&cluster, "out/x"), ["a: 2", "b: 2", "only2: 2"]);
-    assert_eq!(set_aside(&cluster, "out/x"), ["a: 1", "b: 1", "only1: 1"]);
 }
 
 #[test]
 fn a_large_folder_that_replaces_an_unsaved_one_is_saved() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     begin_outage(&cluster);
     let store = |count| {
         format!(
@@ -56,14 +54,13 @@ fn a_large_folder_that_replaces_an_unsaved_one_is_saved() {
     cluster.task(2, "image", &store(400)).succeeds();
     cluster.task(0, "image", &store(200)).succeeds();
     end_outage(&cluster);
-    let (new, old) = (saved(&cluster, "out/z"), set_aside(&cluster, "out/z"));
+    let new = saved(&cluster, "out/z");
     assert!(new.len() == 200 && new.iter().all(|it| it.ends_with(": 200")), "{new:?}");
-    assert!(old.len() == 400 && old.iter().all(|it| it.ends_with(": 400")), "{old:?}");
 }
 
 #[test]
 fn a_retry_goes_on_with_its_first_attempts_folder() {
-    let cluster = cluster();
+    let cluster = with_stores("{out,closed}/*");
     for top in ["out", "closed"] {
         cluster
             .task(0, "image", &format!("mkdir {top}/z; echo old | tee {top}/z/{{1..4}}"))
@@ -80,20 +77,21 @@ fn a_retry_goes_on_with_its_first_attempts_folder() {
 
 #[test]
 fn what_a_task_deletes_from_a_store_is_set_aside() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     let line =
         "mkdir -p out/{changed,cleared}/c; echo old | tee out/{changed,cleared}/{meta,c/0,c/1}";
     cluster.task(0, "image", line).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
     cluster.task(1, "image", "rm out/{changed,cleared}/c/1; echo new > out/changed/c/0").succeeds();
     assert_eq!(saved(&cluster, "out/changed"), ["c/0: new", "meta: old"]);
-    assert_eq!(set_aside(&cluster, "out/changed/c/1"), [": old"]);
+    assert_eq!(set_aside(&cluster, "out/changed"), ["c/0: old", "c/1: old", "meta: old"]);
     assert_eq!(saved(&cluster, "out/cleared"), ["c/0: old", "meta: old"]);
-    assert_eq!(set_aside(&cluster, "out/cleared/c/1"), [": old"]);
+    assert_eq!(set_aside(&cluster, "out/cleared"), ["c/0: old", "c/1: old", "meta: old"]);
 }
 
 #[test]
 fn every_name_of_a_large_folder_is_tried() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     for (text, names) in [("old", "200..299"), ("new", "100..199")] {
         let line =
             format!("mkdir out/z; for f in {{{names}}} zarr.json; do echo {text} > out/z/$f; done");
@@ -144,8 +142,9 @@ fn a_file_or_link_that_replaces_a_folder_stays_however_much_is_owed() {
 
 #[test]
 fn a_store_that_is_made_again_is_a_new_version_whoever_fills_it() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     cluster.task(0, "image", "mkdir out/all; echo 1 | tee out/all/{a,b,c}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
     cluster.weir(&["rm", "-r", "out/all"]).succeeds();
     cluster.shell(0, "mkdir out/all").succeeds();
     cluster.task(1, "image", "echo 2 | tee out/all/{a,b}").succeeds();
@@ -155,7 +154,7 @@ fn a_store_that_is_made_again_is_a_new_version_whoever_fills_it() {
 
 #[test]
 fn a_folder_that_its_task_makes_where_it_has_moved_one_away_is_a_new_version() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     cluster.task(1, "image", "mv out/z out/last; mkdir out/z; echo 2 > out/z/c").succeeds();
@@ -191,7 +190,7 @@ fn a_task_saves_those_that_it_made_before_any_rule_had_a_save_to() {
 
 #[test]
 fn what_a_task_removes_with_weir_rm_leaves_its_products_copy() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     cluster.task(0, "image", "mkdir out/{a,b}; echo 1 | tee out/{a,b}/{0,1}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     let line = "$WEIR rm -r out/a out/b/1; mkdir out/a; echo 2 | tee out/{a/5,b/0} > /dev/null";
@@ -236,7 +235,7 @@ fn a_tasks_own_results_are_saved_though_it_removes_them_with_weir_rm() {
 
 #[test]
 fn what_is_accepted_of_a_failed_product_is_a_new_version() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b,c}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     cluster.weir(&["rm", "-r", "out/z"]).succeeds();
@@ -263,9 +262,8 @@ fn a_failed_task_does_not_save_its_input_under_its_results_name() {
 }
 
 #[test]
-fn a_store_may_have_another_rule_for_all_that_is_in_it() {
-    let rules = "files = [{ path = 'out/*.zarr/**', save_to = 'results' }, { path = 'out/*.zarr', save_to = 'results' }]";
-    let cluster = start(Cluster::builder(WEIR, rules));
+fn one_task_may_make_one_store_again_and_change_another() {
+    let cluster = start(Cluster::builder(WEIR, &stores("out/*.zarr")));
     let write = "mkdir out/{a,b}.zarr; echo 1 | tee out/{a,b}.zarr/{0,1} out/file";
     cluster.task(0, "image", write).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
@@ -277,7 +275,7 @@ fn a_store_may_have_another_rule_for_all_that_is_in_it() {
 
 #[test]
 fn a_folder_that_its_maker_fills_by_renames_is_a_new_version() {
-    let cluster = cluster();
+    let cluster = with_stores("closed/*");
     cluster
         .task(0, "image", "mkdir -p closed/{y,z}/sub; echo 1 | tee closed/{y,z}/{a,b,sub/{c,d}}")
         .succeeds();
@@ -285,14 +283,14 @@ fn a_folder_that_its_maker_fills_by_renames_is_a_new_version() {
     cluster.weir(&["rm", "-r", "closed/y", "closed/z"]).succeeds();
     cluster.task(0, "stage", "mkdir other/sub; echo 2 | tee other/{a,e,sub/{c,f}}").succeeds();
     cluster
-        .task(1, "publish", "mkdir closed/{y,z}; mv other/{a,e} closed/y; mv other/sub closed/z")
+        .task(1, "image", "mkdir closed/{y,z}; mv other/{a,e} closed/y; mv other/sub closed/z")
         .succeeds();
     assert_eq!(saved(&cluster, "closed"), ["y/a: 2", "y/e: 2", "z/sub/c: 2", "z/sub/f: 2"]);
 }
 
 #[test]
 fn links_and_empty_folders_are_saved_though_another_node_moves_them_while_their_task_runs() {
-    let rules = "files = [{ path = 'other/**', commit = 'close' }, { path = 'out/*.ms', save_to = 'results' }]";
+    let rules = "files = [{ path = 'other/**', commit = 'close' }, { path = 'out/*.ms', save_to = 'results', separate = true }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     let line = "mkdir -p other/a.ms/empty; cd other/a.ms; echo 1 > t; ln -s t link; $WEIR wait t; echo made; read -r
         mkdir later; ln -s t latest";
@@ -309,27 +307,6 @@ fn links_and_empty_folders_are_saved_though_another_node_moves_them_while_their_
 }
 
 #[test]
-fn a_file_that_is_cut_short_on_two_nights_keeps_a_note_in_each_version() {
-    let cluster = cluster();
-    for night in [1, 2] {
-        let line = format!("mkdir out/z; echo {night} | tee out/z/{{a,b}}; false");
-        cluster.task(0, "image", &line).fails();
-        for name in ["out/z/a", "out/z/b"] {
-            cluster.weir(&["accept", name]).succeeds();
-            cluster.weir(&["wait", "--saved"]).succeeds();
-        }
-        cluster.weir(&["rm", "-r", "out/z"]).succeeds();
-    }
-    for version in [saved(&cluster, "out/z"), set_aside(&cluster, "out/z")] {
-        assert_eq!(
-            version.iter().filter(|it| it.contains(".weir-cut-short")).count(),
-            2,
-            "{version:?}"
-        );
-    }
-}
-
-#[test]
 fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
     let cluster = cluster();
     begin_outage(&cluster);
@@ -338,12 +315,8 @@ fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
         mv z/meta z/aside; mv z/aside z/meta; mv y x; mv x y";
     cluster.task(0, "image", line).succeeds();
     cluster.task(1, "clear", "rm -r closed/{y,z}").succeeds();
-    cluster
-        .task(1, "image", "mkdir other/z; echo 2 | tee other/z/{128,meta}; mv other/z closed")
-        .succeeds();
     end_outage(&cluster);
-    assert_eq!(saved(&cluster, "closed"), ["y/a: 1", "z/128: 2", "z/meta: 2"]);
-    assert_eq!(set_aside(&cluster, "closed/z"), ["27: 1", "meta: 1"]);
+    assert_eq!(saved(&cluster, "closed"), ["y/a: 1", "z/27: 1", "z/meta: 1"]);
 }
 
 #[test]

@@ -4,31 +4,16 @@ use super::*;
 
 #[test]
 fn a_store_keeps_its_whole_copy_when_a_task_that_wrote_in_it_takes_it_away() {
-    let cluster = cluster();
+    let cluster = with_stores("closed/*");
     for (store, taking) in [("closed/y", "rm -r $s"), ("closed/z", "mv $s other")] {
         cluster
             .task(0, "image", &format!("mkdir {store}; echo 1 | tee {store}/{{a,b}}"))
             .succeeds();
-        let line =
-            format!("s={store}; echo 2 > $s/a; $WEIR wait --saved $s/a; echo 2 > $s/c; {taking}");
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        let line = format!("s={store}; echo 2 > $s/a; echo 2 > $s/c; {taking}");
         cluster.task(1, "flag", &line).succeeds();
-        assert_eq!(saved(&cluster, store), ["a: 2", "b: 1", "c: 2"]);
+        assert_eq!(saved(&cluster, store), ["a: 1", "b: 1"]);
     }
-}
-
-#[test]
-fn a_store_keeps_the_copy_that_its_own_maker_has_waited_for() {
-    let cluster = cluster();
-    let code = r#"import shutil
-store = "closed/" + sys.argv[1]
-os.mkdir(store)
-with open(store + "/a", "w") as file: file.write("1")
-assert os.system("$WEIR wait --saved " + store + "/a") == 0
-shutil.rmtree(store)"#;
-    let line = weir_testkit::tasks::python(code);
-    cluster.task(0, "image", &format!("{line} task")).succeeds();
-    cluster.shell(1, &format!("{line} lone")).succeeds();
-    assert_eq!(saved(&cluster, "closed"), ["lone/a: 1", "task/a: 1"]);
 }
 
 #[test]
@@ -59,7 +44,7 @@ fn restored(was_saved: bool) -> Cluster {
 }
 
 fn restored_after(first: &str, undone: &str, was_saved: bool) -> Cluster {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     if !was_saved {
         begin_outage(&cluster);
     }
@@ -181,21 +166,6 @@ fn a_plain_stop_does_not_clear_the_way_for_a_discard() {
     let cluster = restored(true);
     assert_says(&cluster.weir(&["down"]).stderr, "another version of out/a");
     assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
-}
-
-#[test]
-fn two_names_of_one_folder_save_a_store_in_order() {
-    let rules = "[[files]]\npath = 'out/*'\nsave_to = 'results'\n\
-                 [[files]]\npath = 'out/*/a'\ncommit = 'close'\nsave_to = 'results/'";
-    let cluster = start(Cluster::builder(WEIR, rules));
-    for version in [1, 2] {
-        let line = format!(
-            "rm -rf out/z; mkdir out/z; echo {version} > out/z/a; $WEIR wait --saved out/z/a; echo {version} > out/z/b"
-        );
-        cluster.task(0, "image", &line).succeeds();
-        assert_eq!(saved(&cluster, "out/z"), [format!("a: {version}"), format!("b: {version}")]);
-    }
-    assert_eq!(set_aside(&cluster, "out/z"), ["a: 1", "b: 1"]);
 }
 
 #[test]

@@ -27,26 +27,29 @@ use weir_testkit::{Builder, Cluster, Running};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 
-/// Each folder in `out` and `closed` is a store.
 const PIPELINE: &str = r#"
 [[files]]
-path    = "out/*"
-save_to = "results"
+path     = "out/**"
+save_to  = "results"
+separate = true
 
 [[files]]
-path    = "out/*/**"
-save_to = "results"
-
-[[files]]
-path    = "closed/*"
-commit  = "close"
-save_to = "results"
-
-[[files]]
-path    = "closed/*/**"
-commit  = "close"
-save_to = "results"
+path     = "closed/**"
+commit   = "close"
+save_to  = "results"
+separate = true
 "#;
+
+/// Makes stores of the folders that match, which `image` writes.
+fn stores(pattern: &str) -> String {
+    format!(
+        "\n[[directories]]\npath = '{pattern}'\nwriter = 'image'\nstore = true\ncommit = 'maker'\nsave_to = \"results\"\n"
+    )
+}
+
+fn with_stores(pattern: &str) -> Cluster {
+    start(Cluster::builder(WEIR, &format!("{PIPELINE}{}", stores(pattern))))
+}
 
 fn cluster() -> Cluster {
     start(Cluster::builder(WEIR, PIPELINE))

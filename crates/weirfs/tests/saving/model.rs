@@ -44,9 +44,11 @@ fn the_archive_equals_its_model_on_another() {
 fn run(seed: u64) {
     let rule = |(area, commit)| {
         let rest = format!("commit = {commit}\nsave_to = 'results'");
-        format!("[[files]]\npath = '{area}/*'\n{rest}\n[[files]]\npath = '{area}/*/**'\n{rest}\n")
+        format!("[[files]]\npath = '{area}/**'\n{rest}\nseparate = true\n")
     };
-    let rules = AREAS.map(rule).concat() + "[[files]]\npath = 'other/go'\nwriter = 'image'\n";
+    let rules = AREAS.map(rule).concat()
+        + "[[files]]\npath = 'other/go'\nwriter = 'image'\n"
+        + &stores("*/p");
     let cluster = start(Cluster::builder(WEIR, &rules).nodes(4).arg("--shards=4"));
     let areas = AREAS.map(|(area, _)| area).join(" ");
     cluster.task(0, "image", &format!("mkdir {areas}; echo > other/go")).succeeds();

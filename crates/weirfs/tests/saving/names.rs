@@ -38,17 +38,12 @@ fn rename_freed_folder_and(wait: &[&str]) {
 
 /// Each file in `raw/in` has its name for its text, and is saved and freed. `results` is then out of reach.
 pub fn with_freed_files(names: &str) -> Cluster {
-    with_freed(names, false)
-}
-
-/// Unless its files are separate, `raw/in` is a store.
-pub fn with_freed(names: &str, is_separate: bool) -> Cluster {
     let rule = |top, save_to| {
         let rest = format!(
             "writer = 'ingest'\nreaders = ['calibrate']\n\
-             commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\nseparate = {is_separate}\n"
+             commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\nseparate = true\n"
         );
-        format!("[[files]]\npath = '{top}/*'\n{rest}[[files]]\npath = '{top}/*/**'\n{rest}")
+        format!("[[files]]\npath = '{top}/**'\n{rest}")
     };
     let rules = rule("raw", "results")
         + &rule("other", "bad")
@@ -68,16 +63,13 @@ pub fn with_freed(names: &str, is_separate: bool) -> Cluster {
 
 #[test]
 fn a_freed_files_copy_outlasts_a_new_file_under_its_old_name() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a b", is_separate);
-        cluster.task(1, "tidy", "cd raw; mkdir done; mv in/a done; mv in/b in/b.1").succeeds();
-        cluster.task(0, "ingest", "echo 2 | tee raw/in/{a,b}").succeeds();
-        cluster.weir(&["rm", "raw/in/b"]).succeeds();
-        end_outage(&cluster);
-        let all = ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"];
-        assert_eq!(saved(&cluster, "raw"), all[..if is_separate { 5 } else { 4 }]);
-        assert!(is_separate || set_aside(&cluster, "raw/in/b").contains(&": 2".into()));
-    }
+    let cluster = with_freed_files("a b");
+    cluster.task(1, "tidy", "cd raw; mkdir done; mv in/a done; mv in/b in/b.1").succeeds();
+    cluster.task(0, "ingest", "echo 2 | tee raw/in/{a,b}").succeeds();
+    cluster.weir(&["rm", "raw/in/b"]).succeeds();
+    end_outage(&cluster);
+    let all = ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"];
+    assert_eq!(saved(&cluster, "raw"), all);
 }
 
 #[test]
@@ -110,18 +102,12 @@ fn a_freed_files_copy_is_carried_through_a_second_folder_to_a_third() {
 
 #[test]
 fn a_freed_files_copy_is_not_withdrawn_for_an_earlier_file_under_its_new_name() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a", is_separate);
-        cluster.task(0, "ingest", "echo own > raw/b; $WEIR wait raw/b; rm raw/b").succeeds();
-        cluster.task(1, "tidy", "mv raw/in/a raw/b").succeeds();
-        cluster.weir(&["rm", "raw/b"]).succeeds();
-        end_outage(&cluster);
-        assert_eq!(
-            saved(&cluster, "raw"),
-            ["b: a", "first/", if is_separate { "in/a: a" } else { "in/" }]
-        );
-        assert!(is_separate || set_aside(&cluster, "raw/in/a") == [": a"]);
-    }
+    let cluster = with_freed_files("a");
+    cluster.task(0, "ingest", "echo own > raw/b; $WEIR wait raw/b; rm raw/b").succeeds();
+    cluster.task(1, "tidy", "mv raw/in/a raw/b").succeeds();
+    cluster.weir(&["rm", "raw/b"]).succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw"), ["b: a", "first/", "in/a: a"]);
 }
 
 #[test]
@@ -136,35 +122,17 @@ fn a_freed_file_takes_a_folders_place_and_leaves_one_that_a_file_replaces() {
 }
 
 #[test]
-fn a_freed_file_is_saved_when_its_folder_is_renamed_within_a_product() {
-    let cluster = with_freed_files("a");
-    cluster.task(1, "ingest", "mkdir -p raw/p/in; echo 1 | tee raw/p/{meta,in/b}").succeeds();
-    end_outage(&cluster);
-    cluster.task(1, "calibrate", "cat raw/p/in/b").succeeds();
-    cluster.weir(&["wait", "--saved"]).succeeds();
-    cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
-    begin_outage(&cluster);
-    cluster.task(2, "ingest", "cd raw/p; mv in done; echo 2 > meta").succeeds();
-    end_outage(&cluster);
-    assert_eq!(saved(&cluster, "raw/p"), ["done/b: 1", "meta: 2"]);
-}
-
-#[test]
 fn freed_files_are_saved_through_any_chain_of_renames() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a b c d", is_separate);
-        let line = "cd raw; mkdir last; mv in/a last; mv last/a first
+    let cluster = with_freed_files("a b c d");
+    let line = "cd raw; mkdir last; mv in/a last; mv last/a first
         cd in; mv b t; mv c b; mv t c; mv d e; mv e f";
-        cluster.task(1, "tidy", line).succeeds();
-        cluster.task(0, "ingest", "echo 2 > raw/in/e").succeeds();
-        cluster.weir(&["rm", "raw/in/e"]).succeeds();
-        end_outage(&cluster);
-        let saved = saved(&cluster, "raw");
-        for file in ["first/a: a", "in/b: c", "in/c: b", "in/e: 2", "in/f: d"] {
-            let stays = is_separate || file != "in/e: 2";
-            assert_eq!(saved.iter().any(|it| it == file), stays, "{file:?} in {saved:?}");
-        }
-        assert!(is_separate || set_aside(&cluster, "raw/in/e").contains(&": 2".into()));
+    cluster.task(1, "tidy", line).succeeds();
+    cluster.task(0, "ingest", "echo 2 > raw/in/e").succeeds();
+    cluster.weir(&["rm", "raw/in/e"]).succeeds();
+    end_outage(&cluster);
+    let saved = saved(&cluster, "raw");
+    for file in ["first/a: a", "in/b: c", "in/c: b", "in/e: 2", "in/f: d"] {
+        assert!(saved.iter().any(|it| it == file), "{file:?} in {saved:?}");
     }
 }
 

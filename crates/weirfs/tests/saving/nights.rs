@@ -8,7 +8,7 @@ use super::*;
 #[test]
 fn a_reset_of_a_directorys_writer_begins_a_night() {
     let rules = "steps.cube.tasks = 1
-        files = [{ path = 'out/*', save_to = 'results' }]
+        files = [{ path = 'out/*', save_to = 'results', separate = true }]
         directories = [{ path = 'out/*', writer = 'cube', commit = 'exit' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "cube", "mkdir out/b; echo monday >out/b/0").succeeds();
@@ -37,47 +37,11 @@ fn a_change_of_an_old_copys_mode_or_time_does_not_make_it_tonights() {
 }
 
 #[test]
-fn a_wait_with_no_path_fails_for_the_half_store_of_a_killed_program() {
-    let cluster = cluster();
-    let fill = |store: &str| {
-        let code = format!(
-            r#"os.makedirs("{store}"); open("{store}/0", "w").close(); os.kill(os.getpid(), 9)"#
-        );
-        cluster.shell(0, &python(&code)).fails();
-        cluster.weir(&["wait", store]).fails();
-    };
-    fill("other/z");
-    cluster.weir(&["wait", "--saved"]).succeeds();
-    fill("out/z/c");
-    assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "out/z/c: the process that");
-    cluster.weir(&["down", "--discard"]).succeeds();
-}
-
-/// A cluster with a rule for stores and then `inner`, which is stored unchecked, as an earlier release did.
-fn with_stored_rule(inner: &str) -> Cluster {
-    let cluster = cluster();
-    cluster.weir(&["down", "--discard"]).succeeds();
-    let rules = format!("files = [{{ path = '*.z', save_to = 'TOP' }}, {{ {inner} }}]");
-    let rules = rules.replace("TOP", archive(&cluster).to_str().unwrap());
-    fs::write(cluster.folder().join("pipeline.toml"), rules).unwrap();
-    fs::remove_dir(archive(&cluster)).unwrap();
-    cluster.restart();
-    cluster
-}
-
-#[test]
-fn no_copy_is_confirmed_that_an_earlier_releases_rules_have_mixed() {
-    for inner in
-        ["path = '**', save_to = 'TOP', separate = true", "path = '*.z/c*', save_to = 'TOP/'"]
-    {
-        let cluster = with_stored_rule(inner);
-        cluster.task(0, "image", "mkdir a.z; echo 1 | tee a.z/{index,c0,c1}").succeeds();
-        assert_eq!(saved(&cluster, "a.z"), ["c0: 1", "c1: 1", "index: 1"]);
-        cluster.task(0, "flag", "echo 2 >a.z/index; rm a.z/c1").succeeds();
-        assert_says(&cluster.weir(&["wait", "--saved", "a.z"]).fails(), "has a.z/c1, which");
-        fs::remove_file(archive(&cluster).join("a.z/c1")).unwrap();
-        assert_eq!(saved(&cluster, "a.z"), ["c0: 1", "index: 2"]);
-        fs::remove_file(archive(&cluster).join("a.z/c0")).unwrap();
-        assert_says(&cluster.weir(&["wait", "--saved", "a.z"]).fails(), "lacks a.z/c0");
-    }
+fn the_half_store_of_a_killed_program_is_neither_saved_nor_confirmed() {
+    let cluster = with_stores("out/z");
+    let code = r#"os.makedirs("out/z/c"); open("out/z/c/0", "w").close(); os.kill(os.getpid(), 9)"#;
+    cluster.shell(0, &python(code)).fails();
+    assert_eq!(saved(&cluster, "out"), [""; 0]);
+    cluster.weir(&["finish", "image"]).succeeds();
+    cluster.weir(&["wait", "--saved", "out/z"]).fails();
 }

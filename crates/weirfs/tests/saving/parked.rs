@@ -4,13 +4,11 @@ use std::os::unix::fs::MetadataExt;
 
 use weir_testkit::wait_until;
 
-use super::names::{with_freed, with_freed_files};
+use super::names::with_freed_files;
 use super::*;
 
-const RULES: &str = "[steps.calibrate]\nsink = true\n[[files]]\npath = 'raw/*'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
-                     commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n\
-                     [[files]]\npath = 'raw/*/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
-                     commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n";
+const RULES: &str = "[steps.calibrate]\nsink = true\n[[files]]\npath = 'raw/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+                     commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\nseparate = true\n";
 
 #[track_caller]
 fn assert_lacks(cluster: &Cluster, path: &str) {
@@ -21,44 +19,35 @@ fn assert_lacks(cluster: &Cluster, path: &str) {
 
 #[test]
 fn a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a", is_separate);
-        end_outage(&cluster);
-        cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
-        for text in [2, 3] {
-            cluster.task(0, "ingest", &format!("echo {text} > raw/in/a")).succeeds();
-            cluster.weir(&["wait", "--saved"]).succeeds();
-        }
-        let mut aside = set_aside(&cluster, "raw/in/a");
-        // In a store, the freed file's copy was gone before the next one took its protected place.
-        aside.retain(|it| is_separate || it != ": 2");
-        assert_eq!(aside, [": a"]);
-        cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
-        assert_eq!(saved(&cluster, "raw/in"), ["a: 3", "b: a"]);
+    let cluster = with_freed_files("a");
+    end_outage(&cluster);
+    cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
+    for text in [2, 3] {
+        cluster.task(0, "ingest", &format!("echo {text} > raw/in/a")).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
     }
+    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
+    cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 3", "b: a"]);
 }
 
 #[test]
 fn it_gets_its_own_copy_back_under_its_old_name_and_after_a_withdrawal() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a b c", is_separate);
-        cluster.task(1, "tidy", "mv raw/in/* out").succeeds();
-        cluster
-            .task(0, "ingest", "cd raw/in; echo 2 > a; echo b > b; $WEIR wait b; rm b")
-            .succeeds();
-        end_outage(&cluster);
-        assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: c"][..if is_separate { 2 } else { 1 }]);
-        cluster.task(1, "tidy", "mv out/* raw/in").succeeds();
-        assert_eq!(saved(&cluster, "raw/in"), ["a: a", "b: b", "c: c"]);
-    }
+    let cluster = with_freed_files("a b c");
+    cluster.task(1, "tidy", "mv raw/in/* out").succeeds();
+    cluster.task(0, "ingest", "cd raw/in; echo 2 > a; echo b > b; $WEIR wait b; rm b").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: c"]);
+    cluster.task(1, "tidy", "mv out/* raw/in").succeeds();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: a", "b: b", "c: c"]);
 }
 
 #[test]
-fn its_copy_is_found_in_a_folder_that_has_been_set_aside() {
+fn its_copy_is_found_after_its_folder_has_been_made_again() {
     let cluster = with_freed_files("a b");
     end_outage(&cluster);
     cluster.task(0, "ingest", "mv raw/in out; mkdir raw/in; echo 2 | tee raw/in/{a,c}").succeeds();
-    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: 2"]);
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "b: b", "c: 2"]);
     cluster.task(1, "tidy", "mv out/in raw/old").succeeds();
     assert_eq!(saved(&cluster, "raw/old"), ["a: a", "b: b"]);
 }
@@ -197,28 +186,22 @@ fn files_that_end_in_their_own_checksums_are_told_apart() {
 
 #[test]
 fn what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it() {
-    for is_separate in [true, false] {
-        let cluster = with_freed("a b", is_separate);
-        end_outage(&cluster);
-        cluster
-            .task(0, "ingest", "exec > raw/in/a; echo half; $WEIR status >&2; kill -9 $$")
-            .fails();
-        cluster.weir(&["accept", "raw/in/a"]).succeeds();
-        cluster.task(1, "calibrate", "cat raw/in/a").succeeds();
-        cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
-        assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
-        cluster.task(1, "tidy", "cd raw/in; mv a c; mv b a").succeeds();
-        let mut saved = saved(&cluster, "raw/in");
-        saved.iter_mut().for_each(|it| it.truncate(it.find(" Its writer").unwrap_or(it.len())));
-        let mut wanted = vec!["a: b", "b: b", "c.weir-cut-short:", "c: half"];
-        wanted.retain(|&it| is_separate || it != "b: b");
-        assert_eq!(saved, wanted);
-        assert!(is_separate || set_aside(&cluster, "raw/in/b") == [": b"]);
-    }
+    let cluster = with_freed_files("a b");
+    end_outage(&cluster);
+    cluster.task(0, "ingest", "exec > raw/in/a; echo half; $WEIR status >&2; kill -9 $$").fails();
+    cluster.weir(&["accept", "raw/in/a"]).succeeds();
+    cluster.task(1, "calibrate", "cat raw/in/a").succeeds();
+    cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
+    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
+    cluster.task(1, "tidy", "cd raw/in; mv a c; mv b a").succeeds();
+    let mut saved = saved(&cluster, "raw/in");
+    saved.iter_mut().for_each(|it| it.truncate(it.find(" Its writer").unwrap_or(it.len())));
+    let wanted = ["a: b", "b: b", "c.weir-cut-short:", "c: half"];
+    assert_eq!(saved, wanted);
 }
 
 #[test]
-fn stores_are_saved_though_a_link_has_come_to_a_path_before_and_after_a_freed_file() {
+fn folders_are_saved_though_a_link_has_come_to_a_path_before_and_after_a_freed_file() {
     let cluster = start(Cluster::builder(WEIR, RULES));
     let make = "mkdir -p raw/{a,b}; cd raw; echo a | tee a/{0,1}; echo bb | tee b/{0,1}";
     cluster.task(0, "ingest", make).succeeds();

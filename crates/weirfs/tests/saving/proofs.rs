@@ -41,7 +41,7 @@ fn a_fired_store_is_not_saved_while_a_part_grows_or_has_failed() {
 
 #[test]
 fn a_store_that_a_task_fails_to_make_again_is_not_saved() {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     cluster.task(0, "image", "mkdir out/z; echo monday > out/z/0").succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["0: monday"]);
     let line = "rm -r out/z; echo removed; read -r; mkdir out/z; echo tuesday > out/z/0; false";
@@ -56,7 +56,7 @@ fn a_store_that_a_task_fails_to_make_again_is_not_saved() {
 
 #[test]
 fn a_wait_ends_if_its_whole_store_is_removed_while_it_is_being_saved() {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     begin_outage(&cluster);
     cluster.task(0, "image", "mkdir out/z; echo 1 > out/z/a").succeeds();
     let _other = weir_testkit::tasks::started(&cluster, 0, "night", "echo; read -r");
@@ -79,37 +79,41 @@ fn two_folders_are_made_below_one_that_is_missing() {
 }
 
 #[test]
-fn a_wait_mends_the_names_in_a_stores_copy() {
-    let cluster = cluster();
+fn a_stores_copy_with_other_names_is_not_confirmed_until_it_is_saved_again() {
+    let cluster = with_stores("out/z");
     cluster.task(0, "image", "mkdir -p out/z/E; echo 1 > out/z/a; ln -s a out/z/link").succeeds();
     let whole = saved(&cluster, "out/z");
-    let spoil = format!(
-        "cd {:?}/out/z; rmdir E; ln -sfn b link; mkdir d; echo 0 | tee b d/c",
-        archive(&cluster)
-    );
-    cluster.shell(0, &spoil).succeeds();
-    assert_eq!(saved(&cluster, "out/z"), whole);
-    assert_eq!(set_aside(&cluster, "out/z/d/c"), [": 0"]);
-    cluster.shell(0, &spoil).succeeds();
-    cluster.weir(&["down", "--discard"]).succeeds();
-    assert_eq!(contents(&archive(&cluster).join("out/z")), whole);
+    for (spoil, said) in [
+        ("rmdir E", "lacks out/z/E"),
+        ("ln -sfn b link", "lacks out/z/link"),
+        ("echo > b", "has out/z/b"),
+    ] {
+        cluster.shell(0, &format!("cd {:?}/out/z; {spoil}", archive(&cluster))).succeeds();
+        for asked in
+            [&["wait", "--saved", "out/z"][..], &["wait", "--saved", "out"], &["wait", "--saved"]]
+        {
+            assert_says(&cluster.weir(asked).fails(), said);
+        }
+        cluster.task(0, "flag", "echo 1 > out/z/a").succeeds();
+        assert_eq!(saved(&cluster, "out/z"), whole);
+    }
 }
 
 #[test]
 fn a_stores_copy_that_lacks_a_file_is_not_confirmed() {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     fs::rename(archive(&cluster).join("out/z/b"), archive(&cluster).join("out/z/c")).unwrap();
     assert_says(&cluster.weir(&["wait", "--saved", "out/z"]).fails(), "lacks out/z/b");
     assert_eq!(contents(&archive(&cluster).join("out/z")), ["a: 1", "c: 1"]);
-    cluster.shell(0, "touch out/z/b").succeeds();
+    cluster.task(0, "flag", "echo 1 > out/z/b").succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1"]);
 }
 
 #[test]
-fn a_later_rule_takes_no_file_out_of_a_store() {
-    let rules = "[[files]]\npath = 'out/*.z'\nsave_to = 'results'\n\
+fn a_later_rule_takes_no_file_out_of_a_saved_folder() {
+    let rules = "[[files]]\npath = 'out/*.z'\nsave_to = 'results'\nseparate = true\n\
                  [[files]]\npath = '**/index'\ncommit = 'close'";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "image", "mkdir out/a.z; echo 1 | tee out/a.z/{0,1}").succeeds();
@@ -143,7 +147,7 @@ fn another_running_task_does_not_let_a_discard_take_a_finished_ones_result() {
 fn a_freed_file_with_no_copy_hides_no_other_doubt_from_a_discard() {
     let rule =
         "[steps.r]\nsink = true\n[[files]]\npath = 'other/*'\nreaders = ['r']\nkeep = 'until-read'";
-    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}")));
+    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}{}", stores("out/z"))));
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee other/f out/z/{a,b}").succeeds();
     cluster.task(0, "r", "cat other/f").succeeds();
     weir_testkit::wait_until("its freeing", || {
@@ -157,7 +161,7 @@ fn a_freed_file_with_no_copy_hides_no_other_doubt_from_a_discard() {
 
 #[test]
 fn a_discard_saves_the_links_of_an_accepted_store() {
-    let cluster = cluster();
+    let cluster = with_stores("out/z");
     cluster.task(0, "image", "mkdir out/z; echo 1 > out/z/a; ln -s a out/z/link; false").fails();
     cluster.weir(&["accept", "out/z"]).succeeds();
     cluster.weir(&["down", "--discard"]).succeeds();
@@ -196,7 +200,7 @@ fn last_nights_result_is_not_tonights_for_being_saved_late() {
 
 #[test]
 fn a_directorys_writer_may_still_bring_its_store() {
-    let rules = "steps.image.tasks = 1\nfiles = [{ path = 'out/*', save_to = 'results' }]\n\
+    let rules = "steps.image.tasks = 1\nfiles = [{ path = 'out/*', save_to = 'results', separate = true }]\n\
                  directories = [{ path = 'out/*', writer = 'image', commit = 'exit' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "image", "mkdir out/z; echo monday >out/z/0").succeeds();
@@ -209,7 +213,7 @@ fn a_directorys_writer_may_still_bring_its_store() {
 #[test]
 fn a_restore_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
     let rules = "steps.r.sink = true
-        files = [{ path = 'out/*', save_to = 'results' },
+        files = [{ path = 'out/*', save_to = 'results', separate = true },
         { path = 'out/*/chunk*', save_to = 'results', writer = 'w', readers = ['r'], keep = 'until-read' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "w", "mkdir out/z; echo old | tee out/z/{index,chunk}").succeeds();
@@ -246,7 +250,7 @@ fn with_failed_rewrite(save_to: &str) -> Cluster {
 
 #[test]
 fn a_clean_retry_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
-    let cluster = with_failed_rewrite(", save_to = 'results'");
+    let cluster = with_failed_rewrite(", save_to = 'results', separate = true");
     named_task(&cluster, 0, "2", "false").fails();
     assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk1\nchunk2\nindex\n");
     assert_eq!(saved(&cluster, "out/z"), ["chunk1: old", "chunk2: old", "index: old"]);
@@ -320,7 +324,7 @@ fn a_restore_removes_the_folders_that_a_failed_task_has_made_and_moved() {
 
 #[test]
 fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
-    let rules = "files = [{ path = 'out/*', save_to = 'results' }]
+    let rules = "files = [{ path = 'out/*', save_to = 'results', separate = true }]
         directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit = { files = 2, matching = '*' }, at_least = 1, deadline = '1s' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "old", "mkdir out/sky; echo old >out/sky/0").succeeds();
@@ -353,4 +357,31 @@ fn a_wait_for_a_result_that_was_deleted_before_a_restart_finds_its_copy() {
     cluster.down();
     cluster.restart();
     cluster.weir(&["wait", "--saved", "out/a"]).succeeds();
+}
+
+#[test]
+fn a_restore_brings_back_the_chunks_of_a_stores_folder_that_was_replaced() {
+    let cluster = with_stores("out/z");
+    cluster.task(0, "image", "mkdir -p out/z/arr; echo old | tee out/z/{index,arr/0}").succeeds();
+    for edit in [
+        "mkdir new; echo new | tee out/z/index new/0; mv out/z/arr old1; mv new out/z/arr",
+        "echo new | tee out/z/index chunk; mv out/z/arr old2; mkdir out/z/arr; mv chunk out/z/arr/0",
+    ] {
+        cluster.task(1, "edit", &format!("{edit}; echo edited >&2; false")).fails_with("edited");
+        cluster.weir(&["salvage", "--restore", "out/z"]).succeeds();
+        assert_eq!(contents(&cluster.path(2, "out/z")), ["arr/0: old", "index: old"]);
+    }
+}
+
+#[test]
+fn a_wait_beside_the_removal_of_a_store_leaves_its_copy_whole() {
+    let cluster = with_stores("out/z");
+    cluster.task(0, "image", "mkdir -p out/z/sub; echo 1 | tee out/z/{a,sub/b}").succeeds();
+    let whole = saved(&cluster, "out/z");
+    // As `weir rm -r` leaves it half-way.
+    cluster.weir(&["rm", "-r", "out/z/sub"]).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), whole);
+    cluster.weir(&["wait", "--saved", "out/z"]).fails();
+    cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), whole);
 }

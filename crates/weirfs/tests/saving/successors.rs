@@ -26,7 +26,7 @@ fn a_withdrawal_behind_a_backlog_leaves_a_later_files_copy() {
 
 #[test]
 fn a_name_that_is_deleted_from_a_product_and_written_again_stays_in_its_copy() {
-    let cluster = cluster();
+    let cluster = with_stores("{out,closed}/*");
     for top in ["out", "closed"] {
         let line = format!("mkdir {top}/z; echo 1 | tee {top}/z/{{a,b,c,d}}");
         cluster.task(0, "image", &line).succeeds();
@@ -42,7 +42,7 @@ fn a_name_that_is_deleted_from_a_product_and_written_again_stays_in_its_copy() {
 
 #[test]
 fn a_folder_that_another_task_publishes_by_a_rename_is_a_new_version() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     let old = "mkdir -p out/{1..24}/{c,d}; echo 1 | tee out/{1..24}/{meta,c/0,d/0}";
     cluster.task(0, "image", old).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
@@ -50,14 +50,14 @@ fn a_folder_that_another_task_publishes_by_a_rename_is_a_new_version() {
     let new = "mkdir -p other/{1..24}/c; echo 2 | tee other/{1..24}/{meta,c/7}";
     cluster.task(1, "image", new).succeeds();
     for nth in 1..=24 {
-        cluster.task(2, "publish", &format!("mv other/{nth} out")).succeeds();
+        cluster.task(2, "image", &format!("mv other/{nth} out")).succeeds();
         assert_eq!(saved(&cluster, &format!("out/{nth}")), ["c/7: 2", "meta: 2"]);
     }
 }
 
 #[test]
 fn a_saved_folder_that_waits_for_its_movers_exit_is_a_new_version() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{meta,0}").succeeds();
     cluster.task(1, "image", "mkdir closed/z; echo 2 | tee closed/z/{meta,7}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
@@ -65,7 +65,7 @@ fn a_saved_folder_that_waits_for_its_movers_exit_is_a_new_version() {
     // Each wait takes a round of the saver.
     let line =
         "mv closed/z out; for n in {1..4}; do echo > closed/$n; $WEIR wait --saved closed/$n; done";
-    cluster.task(2, "publish", line).succeeds();
+    cluster.task(2, "image", line).succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["7: 2", "meta: 2"]);
 }
 

@@ -43,7 +43,7 @@ fn a_folder_that_is_removed_or_moved_between_nights_is_made_again() {
 
 #[test]
 fn a_file_is_drafted_outside_its_product() {
-    let cluster = cluster();
+    let cluster = with_stores("out/*");
     let write = cluster.task(0, "image", "mkdir out/z; head -c 40M /dev/zero > out/z/a");
     let (product, began) = (archive(&cluster).join("out/z"), std::time::Instant::now());
     while !product.join("a").exists() {
@@ -74,7 +74,7 @@ fn rules_with_another_folder_send_everything_there() {
 
 #[test]
 fn rules_that_go_back_to_a_folder_mix_no_versions_there() {
-    let cluster = cluster();
+    let (cluster, rules) = (with_stores("out/*"), format!("{PIPELINE}{}", stores("out/*")));
     let apply = |rules: &str| {
         fs::write(cluster.root().join("next.toml"), rules).unwrap();
         cluster.weir(&["apply", "next.toml"]).succeeds();
@@ -82,16 +82,15 @@ fn rules_that_go_back_to_a_folder_mix_no_versions_there() {
     };
     let line = "cd out; mkdir -p {same,z}/c; echo old | tee {same,z}/{1,2,c/3}; ln -s 1 same/link";
     cluster.task(0, "image", line).succeeds();
-    cluster.weir(&["rm", "out/same/2"]).succeeds();
+    cluster.task(1, "flag", "rm out/same/2").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
-    apply(&PIPELINE.replace("results", "spare"));
+    apply(&rules.replace("results", "spare"));
     cluster
         .task(1, "image", "rm -r out/z; mkdir -p out/z/d; echo new | tee out/z/{1,d/4}")
         .succeeds();
-    apply(PIPELINE);
+    apply(&rules);
     assert_eq!(saved(&cluster, "out/z"), ["1: new", "d/4: new"]);
     assert_eq!(saved(&cluster, "out/same"), ["1: old", "c/3: old", "link -> 1"]);
-    assert_eq!(set_aside(&cluster, "out/same").len(), 1, "only the deleted file");
     assert_eq!(set_aside(&cluster, "out/z"), ["1: old", "2: old", "c/3: old"]);
 }
 

@@ -85,10 +85,12 @@ fn nothing_counts_as_saved_to_a_url_that_an_earlier_release_has_stored() {
 }
 
 #[test]
-fn a_stored_rule_for_any_depth_makes_stores_and_an_earlier_removal_is_not_forgotten() {
+fn a_stored_rule_for_any_depth_is_named_and_an_earlier_removal_is_not_forgotten() {
     let cluster = upgraded("thinned");
     assert_says(&cluster.weir(&["status", "--json"]).stdout, "separate = true");
     assert_eq!(saved(&cluster, "out/z"), ["b: 1", "c: 1"]);
+    apply(&cluster, &stores("out/*"));
+    cluster.weir(&["accept", "out/z"]).succeeds();
     cluster.task(0, "flag", "rm out/z/b").succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["c: 1"]);
 }
@@ -99,4 +101,41 @@ fn a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends() {
     let cluster = upgraded("unsaved");
     let waited = cluster.weir(&["wait", "--saved", "out/all/1"]).fails();
     assert!(waited.contains("which night"), "{waited}");
+}
+
+fn apply(cluster: &Cluster, rules: &str) {
+    let file = cluster.root().join("new.toml");
+    fs::write(&file, rules.replace("\"results\"", &format!("{:?}", archive(cluster)))).unwrap();
+    cluster.weir(&["apply", file.to_str().unwrap()]).succeeds();
+}
+
+#[test]
+fn an_undeclared_folder_can_be_read_and_removed_and_its_copy_stays_whole() {
+    let (cluster, whole) = (upgraded("unsaved"), ["E/", "link -> table", "table: 1"]);
+    assert_eq!(saved(&cluster, "sets/x.ms"), whole);
+    assert_eq!(cluster.task(1, "any", "cat sets/x.ms/link").succeeds(), "1\n");
+    for change in ["echo 2 > table", "echo 2 > new", "mkdir E/new", "mv table old", "ln -s a b"] {
+        cluster.shell(0, &format!("cd sets/x.ms; {change}")).fails_with("not permitted");
+    }
+    cluster.shell(0, "rm sets/x.ms/link").succeeds();
+    assert_says(&cluster.weir(&["wait", "--saved", "sets/x.ms"]).fails(), "has sets/x.ms/link");
+    cluster.shell(0, "rm -r sets/x.ms").succeeds();
+    assert_eq!(saved(&cluster, "sets/x.ms"), whole);
+}
+
+#[test]
+fn its_listed_readers_get_an_error_until_it_is_declared_and_accepted() {
+    let cluster = upgraded("unsaved");
+    apply(&cluster, "files = [{ path = 'sets/*.ms', writer = 'image', readers = ['r'] }]");
+    for look in ["cat sets/x.ms/table", "ls sets/x.ms", "test -e sets/x.ms/chunk || true"] {
+        cluster.task(1, "r", look).fails();
+    }
+    assert_says(&cluster.weir(&["why", "sets/x.ms/table"]).succeeds(), "store = true");
+    apply(&cluster, &(stores("sets/*.ms") + "readers = ['r']"));
+    cluster.weir(&["accept", "sets"]).succeeds();
+    assert_eq!(
+        cluster.task(1, "r", "cd sets/x.ms; ls; cat link").succeeds(),
+        "E\nlink\ntable\n1\n"
+    );
+    assert_eq!(saved(&cluster, "sets/x.ms"), ["E/", "link -> table", "table: 1"]);
 }

@@ -146,15 +146,15 @@ fn a_wait_that_names_the_top_of_the_mount_covers_each_result_and_nothing_else() 
         files = [
             { path = '*.fits', writer = 'image', save_to = 'results' },
             { path = '*.txt', save_to = 'results' },
-            { path = '*.zarr', save_to = 'results' },
-            { path = '*.zarr/**', commit = 'close', save_to = 'results' },
             { path = 'raw/*', writer = 'ingest', readers = ['image'] },
-        ]";
+        ]
+        directories = [{ path = 'a.zarr', writer = 'notes', store = true, commit = 'maker', save_to = 'results' }]";
     let cluster = Cluster::start(WEIR, rules);
     let wait = |flags| cluster.shell(1, &format!("$WEIR wait --saved {flags} ."));
     let _log = paused(cluster.task(2, "job", &format!("echo > job.log; {PAUSE}")));
     wait("--timeout 1s").fails_with("timed out");
     cluster.task(0, "image", "echo sky > sky.fits").succeeds();
+    cluster.task(0, "notes", "mkdir a.zarr").succeeds();
     for (id, line) in [("file", "echo > a.txt"), ("store", "mkdir -p a.zarr; echo > a.zarr/0")] {
         let task = paused(named(&cluster, 0, "notes", id, &format!("{line}; {PAUSE}; false")));
         wait("--timeout 1s").fails_with("timed out");

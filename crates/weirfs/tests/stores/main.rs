@@ -6,6 +6,7 @@ mod locks;
 mod members;
 mod reading;
 mod saving;
+mod undeclared;
 mod versions;
 
 use std::path::PathBuf;

@@ -102,7 +102,7 @@ print('paused', flush=True); input()";
 
 const STORE: &str = r#"
 steps.w.tasks = 2
-files = [{ path = "out/**", writer = "w", readers = ["r"] }]"#;
+files = [{ path = "out/**", writer = "w", readers = ["r"], separate = true }]"#;
 
 const FIRST_PART: &str = "mkdir -p out/store; echo a > out/store/a";
 
@@ -154,7 +154,7 @@ fn a_wait_for_the_folder_of_a_whole_step_lasts_for_its_later_tasks() {
 fn a_fired_folders_reader_does_not_wait_for_a_task_that_needs_its_output() {
     let rules = r#"steps.w.tasks = 2
         files = [
-            { path = "out/**", writer = "w", readers = ["r"] },
+            { path = "out/**", writer = "w", readers = ["r"], separate = true },
             { path = "gains", writer = "r", readers = ["w"] },
         ]
         directories = [{ path = "out/*", writer = "w", commit = { after = ["out/{1}/a"] } }]"#;
@@ -191,7 +191,8 @@ fn a_failed_tasks_folder_can_be_accepted() {
 
 #[test]
 fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
-    let rules = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"] }]"#;
+    let rules =
+        r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"], separate = true }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let job = "rm -rf cal/7; mkdir -p cal/7; echo 1 > cal/7/a; test -e $SCRATCH/mended";
     named(&cluster, 0, "w", "a", job).fails();

@@ -8,7 +8,7 @@ use weir_testkit::{Cluster, wait_until};
 use crate::WEIR;
 
 const INGEST: &str = "steps.ingest.tasks = 1
-files = [{ path = 'raw/**', writer = 'ingest', readers = ['cal'] }]";
+files = [{ path = 'raw/**', writer = 'ingest', readers = ['cal'], separate = true }]";
 
 /// A scan of two chunks, which fires short with one.
 const SHORT: &str = "files = [{ path = 'cal/*/*.vis', writer = 'cal', readers = ['image'] }]

@@ -139,8 +139,10 @@ fn a_new_generation_and_a_reset_make_new_matches() {
 
 #[test]
 fn what_an_attempt_makes_or_moves_is_no_match() {
-    let cluster =
-        Cluster::start(WEIR, "[[files]]\npath = 'd/*'\nwriter = 'ingest'\nreaders = ['own']");
+    let cluster = Cluster::start(
+        WEIR,
+        "[[files]]\npath = 'd/*'\nwriter = 'ingest'\nreaders = ['own']\nseparate = true",
+    );
     let line = r#"cp "$1" "$1.copy"; mkdir "$1.dir"; ln -s "$2" "$1.link"; mv "$1" "$1.done""#;
     let first = worker(&cluster, 1, ("own", "d/*"), 2, line);
     cluster.task(0, "ingest", "mkdir d; echo a > d/a").succeeds();

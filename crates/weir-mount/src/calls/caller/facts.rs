@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use weir_core::{DirId, DirView, Entry, Mark, Name};
-use weir_fs::inputs::parts::InputLink;
 use weir_fs::{Awaited, Caller, Identity};
 use weir_node::Parts;
 use weir_process::syscall::{self, Syscall};
@@ -41,10 +40,6 @@ impl Caller for Call {
 
     fn holds_record_lock_in(&self, dir: DirId) -> bool {
         self.process().task.locks.holds(|claim| claim.is_record_in(dir))
-    }
-
-    fn links_over(&self, path: &Name) -> Vec<InputLink> {
-        self.process().task.input_links.over(path)
     }
 
     fn will_be_bound(&self) {

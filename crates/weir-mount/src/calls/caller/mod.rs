@@ -20,5 +20,6 @@ pub mod stale;
 pub mod stores;
 pub mod taking;
 pub mod tar;
+pub mod undeclared;
 pub mod until;
 pub mod whereabouts;

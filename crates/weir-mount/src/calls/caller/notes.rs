@@ -10,7 +10,7 @@ use weir_node::awaiting::{Place, are_committed, end_old_holds};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{name_locks, until};
+use crate::calls::caller::{name_locks, undeclared, until};
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -22,6 +22,7 @@ enum Effect {
 }
 
 pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
+    undeclared::refuse_folder(call, &place.path)?;
     if call.identity().attempt.is_none() {
         call.process().task.directories.will_make(&place.path);
     }
@@ -49,6 +50,7 @@ fn remade_rule<'p>(call: &Call, pipeline: &'p Pipeline, path: &Name) -> Option<&
 
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
+    undeclared::refuse_name(call, &place.path)?;
     call.process().task.directories.will_write(&place.path);
     Box::pin(will_change(call, place, Effect::Adds)).await?;
     match call.identity().attempt {
@@ -105,7 +107,6 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         stamp(call, place, dir, &info, effect).await?;
         if adds {
             begin_night(call, place, dir, &info).await?;
-            claim_input(call, place, dir, &info).await?;
             if identity.attempt.is_some_and(|own| {
                 comes_to_share(node, &info, own) && !repeats_maker(call, &info, own)
             }) {
@@ -277,27 +278,6 @@ async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Re
     match is_filled {
         true => note(call, place, id, Note::NewNight { began, written_at }).await,
         false => Ok(()),
-    }
-}
-
-/// Tells a folder that a file rule matches that its writer works in it, if another has made it. See
-/// [`is_input_folder`](weir_fs::inputs::unfinished::is_input_folder).
-async fn claim_input(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
-    let pipeline = call.fs.node.pipeline();
-    let is_news = |own: &Attempt| {
-        dir.work.written_at == 0
-            && dir.maker.is_none_or(|maker| maker.step != own.step)
-            && pipeline.file_rule(&dir.path).is_some_and(|rule| {
-                !rule.readers.is_empty() && rule.writer.as_ref().is_some_and(|it| own.is_of(it))
-            })
-    };
-    // Where a directory rule goes by the date, this must not move it to another night.
-    let at = dir.worked_at().max(1);
-    match call.identity().attempt.filter(is_news) {
-        Some(_) if exit_rule(&pipeline, &dir.path).is_none() => {
-            note(call, place, id, Note::WrittenAt(at)).await
-        }
-        _ => Ok(()),
     }
 }
 

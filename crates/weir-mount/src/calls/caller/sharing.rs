@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::GenId;
-use weir_node::awaiting;
 
 use crate::calls::call::Call;
 use crate::files::named::NamedFile;
@@ -13,7 +12,6 @@ use crate::files::sharers::Tenant;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Handle, OpenFile};
 use crate::ids::inode::{Inode, Key};
-use crate::processes::process::Process;
 use crate::tasks::task::TaskState;
 
 /// The readers of a larger file share its pages, since many copies of it might not fit in memory.
@@ -106,16 +104,7 @@ pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, b
 pub(crate) fn shares(call: &Call, growing: &GrowingFile) -> bool {
     let (process, named) = (call.process(), &growing.named);
     growing.is_written_by(process)
-        || guards(&process.task, named, growing.id)
-            && !is_listed_for(call, named)
-            && !is_withheld(call, process, growing)
-}
-
-/// See [`awaiting::is_withheld`].
-pub(crate) fn is_withheld(call: &Call, from: &Process, growing: &GrowingFile) -> bool {
-    let (pipeline, step) = (call.fs.node.pipeline(), from.task.step.as_deref());
-    let author = growing.first_task().and_then(|task| task.identity.attempt);
-    author.is_some_and(|it| awaiting::is_withheld(&pipeline, step, &growing.named.path(), it))
+        || guards(&process.task, named, growing.id) && !is_listed_for(call, named)
 }
 
 /// Whether a task holds a lock on a file, or one under which this generation was written here.

@@ -14,7 +14,7 @@ use crate::waits::waiters::Awaited;
 pub(crate) async fn enter(call: &Call, dir: DirId, path: &Name, need: Need) -> Result<bool> {
     loop {
         match knock(call, dir, path, need).await? {
-            Door::Outside => return Ok(false),
+            Door::Outside => return super::undeclared::check_input(call, path).map(|()| false),
             Door::Open => return Ok(true),
             Door::FirstRead(folder, top, id) => {
                 let task = &call.process().task;

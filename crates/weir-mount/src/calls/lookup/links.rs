@@ -1,7 +1,6 @@
 //! READLINK. It holds no lock and comes in the middle of any call's path, so a reader can wait in it.
 
 use weir_core::{Attempt, Kind, Name, Symlink, Topic};
-use weir_fs::inputs::parts::InputLink;
 use weir_fs::inputs::{missing, unfinished};
 use weir_node::awaiting::{Source, await_inflows, past_links};
 use weir_process::syscall::{self, Syscall};
@@ -25,9 +24,12 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
         }
         Inode::Special(named) => match named.last_entry().kind {
             Kind::Symlink(link) => {
+                let is_own = link.maker.is_some_and(|it| call.is_step(|step| it.is_of(step)));
                 let target = follow(call, named, link).await?;
-                Box::pin(note_output(call, &named.path())).await?;
-                Box::pin(note_input(call, &named.path())).await.map(|()| target)
+                if !is_own {
+                    Box::pin(await_folder(call, &named.path())).await?;
+                }
+                Ok(target)
             }
             _ => Err(Error::plain(libc::EINVAL)),
         },
@@ -38,38 +40,30 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
 /// Whether the kernel must ask each time that the caller follows the link at `path`.
 pub(crate) fn must_ask(call: &Call, path: &Name, link: &Symlink) -> bool {
     let pipeline = call.fs.node.pipeline();
-    let may_matter = |step: &str| {
-        let mut readers = pipeline.readers_of(step).chain([step]);
-        readers.any(|reader| pipeline.linked_input(reader, path).is_some())
-    };
+    let may_matter = |step: &str| !pipeline.inflows_by_link(step, path).is_empty();
     awaited_maker(call, path, link).is_some() || call.is_step(may_matter)
 }
 
-/// Remembers a link to a folder that the caller's step fills for another.
-async fn note_output(call: &Call, path: &Name) -> Result<()> {
-    let (pipeline, task) = (call.fs.node.pipeline(), &call.process().task);
-    for reader in task.step.iter().flat_map(|step| pipeline.readers_of(step)) {
-        let link = call.wait(path, Awaited::Cluster, InputLink::at(call, reader, path)).await?;
-        if link.is_some_and(|link| task.output_links.note(&link)) {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Remembers a link to an input folder. With no room for that, it waits until the folder is whole.
-async fn note_input(call: &Call, path: &Name) -> Result<()> {
-    let (node, task) = (&call.fs.node, &call.process().task);
-    let Some(step) = task.step.as_deref() else { return Ok(()) };
-    let is_unnoted = async {
-        let Some(link) = InputLink::at(call, step, path).await else { return false };
-        link.is_input(call).await && !task.input_links.note(&link)
+/// Waits until a folder is whole that the link at `path` brings the caller's inputs in. The kernel's later calls name
+/// only its own path, where no rule would have them wait.
+async fn await_folder(call: &Call, path: &Name) -> Result<()> {
+    let (node, step) = (&call.fs.node, call.process().task.step.as_deref());
+    let inflows = |it: &Pipeline| step.map_or_else(Vec::new, |step| it.inflows_by_link(step, path));
+    let first = inflows(&node.pipeline());
+    let is_unruled_folder = async {
+        let target = Name::from(past_links(node, &path.join(b"_")).await?.split().0);
+        let (pipeline, step) = (node.pipeline(), step?);
+        let is_ruled = pipeline.awaits_below(step, &target) || pipeline.is_input(step, &target);
+        node.dir_at(&target, false).await.filter(|_| !is_ruled)
     };
-    if !call.wait(path, Awaited::Cluster, is_unnoted).await? {
+    if first.is_empty()
+        || call.wait(path, Awaited::Cluster, is_unruled_folder).await?.is_none()
+        || programs::changes_names(call).await
+    {
         return Ok(());
     }
-    let inflows = |pipeline: &Pipeline| pipeline.inflows_by_link(step, path);
-    Ok(call.wait(path, Awaited::Directory, await_inflows(node, path, inflows)).await??)
+    let whole = async { Ok(await_inflows(node, path, inflows).await?) };
+    call.wait_within(path, Awaited::Directory, missing::longest_wait(&first), whole).await
 }
 
 /// The task whose end the caller must wait for before it follows a link at `path`. Until then the task

@@ -8,7 +8,7 @@ use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, places};
+use crate::calls::caller::{guests, inputs, places, undeclared};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::{placeholder, renamed};
 use crate::calls::stat::attributes::Attributes;
@@ -76,13 +76,12 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
             }
             (place, None) => {
                 short::check_found(call, &place, None).await?;
+                undeclared::check_input(call, &place.path)?;
                 if door == Door::Outside && call.process().task.stores.has_seen_at(&place.path) {
                     return Err(Why::StoreChanged.at(&place.path));
                 }
                 let would_wait = |pipeline: &weir_rules::Pipeline, step: &str, way: &Name| {
-                    let path = way.join(&place.name);
-                    pipeline.awaits_name(step, &path)
-                        || pipeline.input_around(step, &path).is_some()
+                    pipeline.awaits_name(step, &way.join(&place.name))
                 };
                 if call.is_step(|_| true) {
                     let dir = (dir, place.path.split().0);

@@ -9,7 +9,6 @@
 //! | any of these, for a name below | a directory | |
 
 use weir_core::Name;
-use weir_fs::inputs::parts::Whole;
 use weir_fs::inputs::store::is_awaited;
 use weir_process::syscall::{self, Syscall};
 
@@ -48,9 +47,6 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
     let file_rule = pipeline.file_rule(&path);
     let file = file_rule.is_some_and(|rule| rule.is_reader(step));
     let dir = !pipeline.awaited_below(step, &path).is_empty();
-    if Whole::by_rules(call, &path).is_some() && Box::pin(awaits_part(call, &path)).await {
-        return Some(Placeholder { path, is_dir: false, stat: OnStat::Link });
-    }
     if !file && !dir {
         return None;
     }
@@ -112,17 +108,6 @@ pub(super) async fn in_store(call: &Call, path: Name) -> Option<Placeholder> {
         _ => OnStat::Link,
     };
     Some(Placeholder { path, is_dir: false, stat })
-}
-
-/// Whether the caller is to wait for a missing name with no rule, such as a chunk of a store that it reads.
-async fn awaits_part(call: &Call, path: &Name) -> bool {
-    Whole::of(call, path).await.is_some()
-        && match syscall::current(call.tid).await {
-            Syscall::Naming => false,
-            Syscall::Open { flags, .. } => flags & (libc::O_CREAT | libc::O_WRONLY) == 0,
-            Syscall::Look { .. } | Syscall::LinkAttribute { .. } | Syscall::Unknown => true,
-        }
-        && !programs::changes_names(call).await
 }
 
 async fn for_open(

@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::{join_all, try_join};
 use weir_core::{Entry, File, GenId, Generation, Kind, Name, Refusal, Request, ShardOp, State};
 use weir_fs::Host as _;
+use weir_fs::inputs::store::{Door, Need, knock};
 use weir_fs::stat::committed_bytes;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{name_locks, places};
+use crate::calls::caller::{name_locks, places, stores};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::{make, remove, restored, twin_locks};
 use crate::calls::stat::other_names::twins;
@@ -32,6 +33,11 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     let source = call.fs.inodes.get(fuse_ino)?.named().cloned();
     let source = source.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let from = source.place();
+    // The new name would show a part of a store with no wait, and this call holds locks that its writer needs.
+    if let Door::Shut(_) = knock(call, from.dir, &from.path, Need::Bytes).await? {
+        return Err(Why::Failed("its store has not committed".into()).at(&from.path));
+    }
+    stores::enter(call, from.dir, &from.path, Need::Bytes).await?;
     // A write before the two are noted as twins would change only one.
     let starting = call.wait(&from.path, Awaited::Room, source.starting.lock()).await?;
     let (entry, held) = current_entry::held_entry(call, &from, true).await?;

@@ -11,7 +11,7 @@ use weir_node::awaiting::walk;
 use weir_rules::{DirRule, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, places, stores};
+use crate::calls::caller::{guests, inputs, places, stores, undeclared};
 use crate::calls::names::unruled;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -30,6 +30,9 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
     let is_second_walk =
         call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
     guests::refuse(call, &path).await?;
+    if dir.is_some() {
+        undeclared::check_listing(call, &path)?;
+    }
     let pipeline = node.pipeline();
     let is_in_store = match dir {
         Some(dir) => stores::enter(call, dir.id, &path, Need::Names).await,
@@ -123,7 +126,6 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
 fn is_awaited(pipeline: &Pipeline, step: &str, path: &Name) -> bool {
     pipeline.dir_rule(path).is_some_and(|rule| rule.is_reader(step))
         || !pipeline.inflows_to_listing(step, path).is_empty()
-        || !pipeline.inflows_to_input(step, path).is_empty()
 }
 
 /// The kernel walks a path again only once, so the directory that is to take it must be there by then.

@@ -11,7 +11,6 @@ pub mod rename;
 pub mod restored;
 pub mod saving;
 mod stranded;
-pub mod thinning;
 mod twin_locks;
 mod unfinished;
 pub mod unruled;

@@ -119,9 +119,6 @@ pub(crate) async fn hold_below(
             return Err(Why::from(Refusal::NotEmpty).at(to));
         }
     }
-    let checked =
-        call.wait(to, Awaited::Cluster, call.fs.node.check_copies_follow(top, to)).await?;
-    checked.map_err(|refusal| Why::from(refusal).at(to))?;
     correct_paths(call, from).await?;
     if call.fs.growing_files.within(from).next().is_some() {
         let withheld = call.logged(to, call.fs.node.withhold_unedited(top, to)).await?;

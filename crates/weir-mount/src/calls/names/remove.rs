@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, taking};
-use crate::calls::names::{saving, stranded, thinning, twin_locks};
+use crate::calls::names::{saving, stranded, twin_locks};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -19,12 +19,8 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     let entry = call.entry_at(&place).await?;
     notes::will_remove(call, &place).await?;
     Box::pin(taking::will_remove(call, &place)).await?;
-    let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), false)).await?;
-    Box::pin(thinning::log_last_names(call, &place, entry.as_ref(), false)).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;
-    // Even if it was refused, since a name that is still there at the end keeps its copy.
-    call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     entry.iter().for_each(|folder| stranded::fail_readers(call, parent, &place, folder));
     deleted(call, &place, entry, &[]).await
@@ -36,10 +32,10 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     Box::pin(taking::will_remove(call, &place)).await?;
     Box::pin(await_result_elsewhere(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
-    let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
+    let (entry, _hold) = current_entry::held_entry(call, &place, false).await?;
     let _unlocked = Box::pin(twin_locks::will_remove(call, &place, entry.as_ref())).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
-    let is_by_writer = is_own && saving::takes_copy(call, &place.path).await?;
+    let is_by_writer = is_own && saving::takes_copy(call, &place.path);
     let spared =
         process.task.spared().filter(|_| !call.fs.node.pipeline().is_inside_store(&place.path));
     let sparing = spared.zip(entry.as_ref()).and_then(|(spared, entry)| {
@@ -52,7 +48,6 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
     });
-    let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), hold.is_some())).await?;
     let absent = match call.change(&place, unlink).await? {
         Outcome::Absent(generations) => generations,
         _ => Vec::new(),
@@ -60,7 +55,6 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     if let Some((spared, surplus)) = process.task.spared().zip(surplus) {
         spared.note_surplus(place.dir, surplus);
     }
-    call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     deleted(call, &place, entry, &absent).await
 }
 

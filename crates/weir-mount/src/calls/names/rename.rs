@@ -8,10 +8,10 @@ use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, notes, places, stores, taking};
+use crate::calls::caller::{attempts, notes, places, stores, taking, undeclared};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{
-    hard_links, make, remove, restored, saving, stranded, thinning, twin_locks, unfinished,
+    hard_links, make, remove, restored, saving, stranded, twin_locks, unfinished,
 };
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -50,6 +50,10 @@ async fn try_rename(
     let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
+    undeclared::refuse_name(call, &to.path)?;
+    if let Some(Entry { kind: Kind::Dir(top), .. }) = call.entry_at(&from).await? {
+        Box::pin(undeclared::refuse_tree(call, top, &to.path)).await?;
+    }
     Box::pin(stores::will_rename(call, &from, &to)).await?;
     attempts::will_write_over(call, &to);
     Box::pin(taking::will_rename(call, &from, &to, no_replace)).await?;
@@ -84,8 +88,6 @@ async fn try_rename(
         }
         _ => HeldBelow::default(),
     };
-    let removal = Box::pin(thinning::begin(call, &from, Some(&entry), hold.is_some())).await?;
-    Box::pin(thinning::log_last_names(call, &from, Some(&entry), true)).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
@@ -118,7 +120,7 @@ async fn try_rename(
     }
     if from != to {
         Box::pin(notes::brought(call, &to, &entry)).await;
-        saving::moved(call, &from, &to, &entry, removal).await?;
+        saving::moved(call, &from, &to, &entry).await?;
     }
     if let Kind::Dir(dir) = entry.kind {
         call.process().task.views.note_taken(dir);

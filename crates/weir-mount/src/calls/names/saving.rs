@@ -14,7 +14,7 @@ use weir_core::{
     Request, State, Topic,
 };
 use weir_node::awaiting::Place;
-use weir_node::{Node, Removal, Walked};
+use weir_node::{Node, Walked};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
@@ -53,63 +53,16 @@ pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<
         excused.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     }
     let withdrawals = to_withdraw(call, &place.path, entry);
-    if withdrawals.is_empty() || !takes_copy(call, &place.path).await? {
+    if withdrawals.is_empty() || !takes_copy(call, &place.path) {
         return Ok(());
     }
     add_errands(call, &place.path, withdrawals).await
 }
 
-/// Whether a name of the caller's own takes its copy along when it leaves `path`. In a store that is more than
-/// the caller's scratch, the remover's end decides, since the whole store may go and must then keep its copy.
-pub(crate) async fn takes_copy(call: &Call, path: &Name) -> Result<bool> {
-    let node = &call.fs.node;
-    if call.process().removals.keeps_copies.load(Relaxed) {
-        return Ok(false);
-    }
-    let Some(store) = node.pipeline().store_of(path).map(Name::from) else { return Ok(true) };
-    let is_scratch = async {
-        match node.resolve(&store, false).await {
-            // Once its maker has had it confirmed, only a rename of the whole store takes the copy along.
-            Ok((_, entry))
-                if call.process().task.made.names.lock().awaited.contains(&entry.inode) =>
-            {
-                false
-            }
-            Ok((_, entry)) => is_scratch(call, &entry).await,
-            Err(_) => false,
-        }
-    };
-    call.logged(path, Box::pin(is_scratch)).await
-}
-
-/// Whether the caller's task has made this store, in this attempt or an earlier one that failed.
-async fn is_scratch(call: &Call, store: &Entry) -> bool {
-    let (task, &Kind::Dir(dir)) = (&call.process().task, &store.kind) else { return false };
-    let maker = call.fs.node.look(dir, |view| view.info().maker).await;
-    let is_same_task =
-        maker.zip(task.identity.attempt).is_some_and(|(maker, own)| maker.key == own.key);
-    task.made.has(store) || task.identity.is_retry && is_same_task
-}
-
-/// Those of the `moved` names that take their copies along if they are the caller's own. The first has gone to `to`.
-async fn taking_copies<'a>(call: &Call, moved: &'a [Walked], to: &Name) -> Result<Vec<&'a Walked>> {
-    let (pipeline, from) = (call.fs.node.pipeline(), &moved[0].path);
-    let stays_in_store = pipeline.store_of(from).is_some_and(|store| to.is_within(store));
-    if !stays_in_store && !takes_copy(call, from).await? {
-        return Ok(Vec::new());
-    }
-    let mut lasting = HashSet::new();
-    for Walked { path, entry, .. } in
-        moved.iter().filter(|it| matches!(it.entry.kind, Kind::Dir(_)))
-    {
-        if pipeline.store_of(path).is_none() && !call.logged(to, is_scratch(call, entry)).await? {
-            lasting.insert(&path[..]);
-        }
-    }
-    Ok(moved
-        .iter()
-        .filter(|it| pipeline.store_of(&it.path).is_none_or(|store| !lasting.contains(store)))
-        .collect())
+/// Whether a name of the caller's own takes its copy along when it leaves `path`. The copy of an undeclared store stays
+/// whole.
+pub(crate) fn takes_copy(call: &Call, path: &Name) -> bool {
+    !call.process().keeps_copies.load(Relaxed) && call.fs.node.pipeline().store_of(path).is_none()
 }
 
 fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
@@ -119,13 +72,7 @@ fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
 
 /// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link,
 /// and for the links and empty directories of a task that runs.
-pub(crate) async fn moved(
-    call: &Call,
-    from: &Place,
-    to: &Place,
-    entry: &Entry,
-    removal: Option<Removal>,
-) -> Result<()> {
+pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     let mut errands = Vec::new();
     if let Kind::Symlink(_) = entry.kind
@@ -142,12 +89,9 @@ pub(crate) async fn moved(
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
         let tree = call.wait(&to.path, Awaited::Cluster, tree).await?;
-        let taking = Box::pin(taking_copies(call, &tree, &to.path)).await?;
+        let taking = Vec::from_iter(tree.iter().filter(|it| takes_copy(call, &it.path)));
         let withdrawals = call.logged(&to.path, dated_withdrawals(call, taking)).await?;
         errands.extend(withdrawals.map_err(|refusal| Why::from(refusal).at_output(&to.path))?);
-        if let Some(removal) = removal {
-            call.logged(&to.path, removal.took(&tree)).await?;
-        }
     }
     errands.reverse();
     add_errands(call, &to.path, errands).await

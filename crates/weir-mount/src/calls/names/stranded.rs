@@ -18,9 +18,11 @@ pub(super) fn fail_readers(call: &Call, parent: u64, place: &Place, folder: &Ent
         return;
     };
     let reads_here = |step: &str| {
-        let mut inflows = pipeline.inflows_to_missing(step, &place.path);
-        inflows.extend(pipeline.inflows_to_input(step, &place.path));
-        step != writer && inflows.iter().any(|it| it.writer.as_deref() == Some(writer))
+        let inflows = pipeline.inflows_to_missing(step, &place.path);
+        let store = pipeline.store_top(&place.path).and_then(|top| pipeline.rule_of_store(top));
+        let of_store = store.filter(|rule| rule.is_reader(step)).map(|rule| &rule.writer);
+        let mut writers = inflows.iter().map(|it| &it.writer).chain(of_store);
+        step != writer && writers.any(|it| it.as_deref() == Some(writer))
     };
     let (mut is_reader, id) = (HashMap::new(), Key::of_dir(parent, folder));
     let inodes = [folder.inode, fs.inodes.id_of(&id).unwrap_or(folder.inode)];

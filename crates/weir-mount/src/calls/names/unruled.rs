@@ -27,8 +27,7 @@ const RMTREE: &[(&str, &str)] =
 
 pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let pipeline = call.fs.node.pipeline();
-    let is_input = unruled::is_input(call, dir, path).await?;
-    let first = unruled::inflows(call, &pipeline, path, is_input);
+    let first = unruled::inflows(call, &pipeline, path);
     if first.is_empty()
         || programs::is_remover(call).await
         || programs::looks_for_modules(call).await
@@ -38,7 +37,7 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     if !call.is_step(|step| pipeline.is_read_at_exit(step, path)) && !means_to_list(call).await {
         return Ok(Names::Unawaited(Mutex::default()));
     }
-    Ok(match unruled::await_filled(call, dir, path, is_input, &first).await? {
+    Ok(match unruled::await_filled(call, dir, path, &first).await? {
         Some((names, end)) => Names::Awaited(names.into(), Err(end)),
         None => Names::Current(Mutex::default()),
     })
@@ -46,8 +45,7 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 /// For a listing whose `open` has not waited.
 pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let is_input = unruled::is_input(call, dir, path).await?;
-    let filled = unruled::check_filled(call, dir, path, is_input);
+    let filled = unruled::check_filled(call, dir, path);
     match call.wait(path, Awaited::Cluster, filled).await? {
         Err(_) if programs::is_below(call, RMTREE, 1).await => Ok(()),
         filled => filled,

@@ -9,7 +9,7 @@ use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 use weir_rules::{FileCommit, FileRule};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{ancestors, sharing};
+use crate::calls::caller::ancestors;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
 use crate::processes::process::Process;
@@ -52,7 +52,6 @@ pub(crate) async fn hand_over(call: &Call, to: &Arc<Process>, place: &Place) -> 
         return Ok(());
     }
     let growing = call.entry_at(place).await?.and_then(|entry| call.fs.growing_here(&entry));
-    let growing = growing.filter(|it| !sharing::is_withheld(call, to, it));
     let Some(growing) = growing.filter(|growing| !growing.is_written_by(to)) else { return Ok(()) };
     call.wait(&place.path, Awaited::Cluster, growing.await_release()).await?;
     let deadline = tokio::time::Instant::now() + HAND_OVER_LIMIT;
@@ -98,12 +97,7 @@ pub(crate) async fn free_entry(call: &Call, place: &Place) -> Result<Option<Entr
         let settled = await_settled(&call.fs.node, place, generation);
         let settled = tokio::time::timeout_at(
             deadline,
-            wanting_to_write(
-                &call.fs.node,
-                call.process().task.step.as_deref(),
-                &place.path,
-                settled,
-            ),
+            wanting_to_write(&call.fs.node, &place.path, settled),
         );
         if call.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
             // Its create may have been answered, here, since the first look.

@@ -66,7 +66,7 @@ pub(crate) async fn write_handle<'a>(
 }
 
 /// Waits while another step is still writing a file of which the caller is a listed reader.
-pub(crate) async fn await_input(call: &Call, named: &NamedFile) -> Result<()> {
+async fn await_input(call: &Call, named: &NamedFile) -> Result<()> {
     let (node, path) = (&call.fs.node, named.path());
     while let Some(entry) = call.entry_of(named).await?
         && let Some(growing) =

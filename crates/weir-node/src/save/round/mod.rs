@@ -299,6 +299,10 @@ impl Round<'_> {
 
     /// Whether the mount has anything but an unfinished file at `path`.
     async fn has_name(&self, path: &Name) -> bool {
-        self.saver.node.has_finished_name(path).await
+        self.saver.node.resolve(path, true).await.is_ok_and(|(_, entry)| match entry.kind {
+            weir_core::Kind::File(_) => entry.generations().any(|it| it.state.sum().is_some()),
+            weir_core::Kind::Dir(_) | weir_core::Kind::Symlink(_) => true,
+            weir_core::Kind::Pipe => false,
+        })
     }
 }

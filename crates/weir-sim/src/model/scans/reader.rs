@@ -148,9 +148,8 @@ async fn list_dir(task: &Task, dir: DirId, path: &Name) -> Result<Vec<Name>> {
             await_members(task, dir, path, rule).await?
         }
         None => {
-            let is_input = unruled::is_input(task, dir, path).await?;
-            let inflows = unruled::inflows(task, &pipeline, path, is_input);
-            match unruled::await_filled(task, dir, path, is_input, &inflows).await? {
+            let inflows = unruled::inflows(task, &pipeline, path);
+            match unruled::await_filled(task, dir, path, &inflows).await? {
                 Some((snapshot, error)) => (snapshot, Err(error)),
                 None => (task.look(dir, path, Snapshot::of).await?, Ok(())),
             }

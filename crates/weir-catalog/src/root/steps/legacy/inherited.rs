@@ -31,6 +31,29 @@ impl Steps {
     /// See [`Query::Maker`](crate::Query::Maker).
     pub fn check_maker(&self, maker: Attempt) -> Result<(), Refusal> {
         let earlier = self.inherited.get(&maker.key).filter(|it| it.contains(&maker.number));
-        self.check_over(earlier.map_or(maker.number, |earlier| earlier.end))
+        self.check_over(earlier.map_or(maker.number, |earlier| earlier.end))?;
+        match self.unmended.may_have_forgotten(maker.number) {
+            true => {
+                Err(Refusal::Invalid("it may be among failures that have been forgotten".into()))
+            }
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_as_old_as_a_forgotten_failure_does_not_pass_for_whole() {
+        let mut steps = Steps::default();
+        let is_whole = |steps: &Steps, number| {
+            steps.check_maker(Attempt { number, ..Attempt::default() }).is_ok()
+        };
+        (10..40_000).for_each(|number| steps.unmended.add(number, number));
+        assert_eq!([10, 39_999, 40_000].map(|it| is_whole(&steps, it)), [false, false, true]);
+        steps.unmended.mend(0, |_, _| true);
+        assert_eq!([10, 39_999].map(|it| is_whole(&steps, it)), [false, true]);
     }
 }
