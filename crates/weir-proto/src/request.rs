@@ -655,6 +655,8 @@ pub enum RootOp {
     Ranks(TaskId, crate::RankOp),
     /// The lost tasks with these numbers [have not come back](crate::Prospect::MayComeBack) in time.
     StopAwaiting(Vec<u64>),
+    /// The end of the standard error of the task with this number, whose failure was logged before it was stopped.
+    LastWords(u64, Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,10 +16,11 @@ pub fn path(path: &Path) -> Name {
     safe(path.as_os_str().as_bytes())
 }
 
-/// Escapes control characters only, so text that is already escaped passes unchanged.
+/// Escapes only control characters and those that reorder or break a line, so text that is already escaped passes unchanged.
 pub fn printable(text: &str) -> String {
     let shown = |letter: char| {
-        if letter.is_control() { letter.escape_debug().to_string() } else { letter.into() }
+        let is_layout = matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        if letter.is_control() || is_layout { letter.escape_debug().to_string() } else { letter.into() }
     };
     text.chars().map(shown).collect()
 }

@@ -247,6 +247,7 @@ impl Root {
                 self.change(Change::SucceededAt(step, succeeded.then_some(output.version)), output);
             }
             RootOp::Reset { steps } => self.reset(&steps, output),
+            RootOp::LastWords(number, words) => self.steps.add_last_words(number, words),
             RootOp::Fed(task) => self.steps.note_fed(task),
             RootOp::StopAwaiting(numbers) => self
                 .steps

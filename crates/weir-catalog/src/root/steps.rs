@@ -33,6 +33,8 @@ use crate::{
 
 /// For the records of failed tasks: some thousands. Any more are only counted.
 const FAILURE_BYTES: usize = 8 << 20;
+/// Last words are kept only below this, so that they do not take the room of records, which retries need.
+const LAST_WORDS_BYTES: usize = FAILURE_BYTES / 4;
 /// Beyond that, for those that [may come back](Prospect::MayComeBack), which none can without its record.
 const COMEBACK_BYTES: usize = 2 << 20;
 /// For the ids of those that are only counted.
@@ -166,6 +168,20 @@ impl Steps {
         self.unmended.may_have(key)
     }
 
+    /// See [`RootOp::LastWords`](crate::RootOp::LastWords).
+    pub fn add_last_words(&mut self, number: u64, words: crate::Name) {
+        let used_bytes: usize = self.steps.values().map(|step| step.failures.heap_bytes).sum();
+        for Failures { tasks, heap_bytes } in self.steps.values_mut().map(|it| &mut it.failures) {
+            let failed = tasks.iter_mut().rfind(|it| it.number == number);
+            if let Some(failed) = failed.filter(|_| used_bytes <= LAST_WORDS_BYTES) {
+                *heap_bytes -= failed.heap_bytes();
+                failed.last_words = Some(words);
+                *heap_bytes += failed.heap_bytes();
+                return;
+            }
+        }
+    }
+
     pub fn note_fed(&mut self, task: TaskId) {
         if let Some((_, launch)) = self.launches.get_mut(&task) {
             launch.setting.input = crate::Stdin::Spent;
@@ -267,8 +283,7 @@ impl Steps {
         }
         let used_bytes: usize = self.steps.values().map(|step| step.failures.heap_bytes).sum();
         let id_bytes: usize = self.steps.values().map(|step| step.overflow.heap_bytes()).sum();
-        // They must not take the room of records, which retries need.
-        failed.last_words.take_if(|_| used_bytes > FAILURE_BYTES / 4);
+        failed.last_words.take_if(|_| used_bytes > LAST_WORDS_BYTES);
         let step = self.steps.entry(failed.step.clone()).or_default();
         step.overflow.forget(&failed.launch);
         step.failures.remove(|other| has_id && other.launch.key == key);

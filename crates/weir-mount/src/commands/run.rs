@@ -201,7 +201,14 @@ impl Task {
 
     /// Has the end of its standard error logged with its failure.
     pub fn keep_last_words(&self, words: weir_core::Name) {
-        _ = self.parts.run.last_words.set(words);
+        let Parts { fs, run, .. } = &*self.parts;
+        if run.stopped.initialized() {
+            let op = weir_core::RootOp::LastWords(self.started.attempt.number, words.clone());
+            let node = fs.node.clone();
+            // Only a retired node is refused.
+            fs.runtime.spawn(async move { drop(node.call(weir_core::Request::Root(op)).await) });
+        }
+        _ = run.last_words.set(words);
     }
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end. It has

@@ -264,6 +264,8 @@ fn a_scan_is_short_by_its_members_alone_and_why_follows_them() {
     row(&cluster, "cal/noted", "failed");
     cal("echo whole > cal/accepted/a");
     assert_eq!(row(&cluster, "cal/accepted", "fired")["short"], false);
+    cal("rm -r cal/accepted");
+    assert_says(&cluster.weir(&["progress", "--late=1h"]).succeeds(), &["fired, removed"]);
 }
 
 /// Waits until its readers' news has come, which `--late=0` makes the table tell.

@@ -108,3 +108,16 @@ END"#
     );
     assert_eq!(cluster.shell(0, &line).succeeds(), "100000 0\n");
 }
+
+#[test]
+fn an_attempt_that_is_cancelled_keeps_its_last_lines_too() {
+    let cluster = start(ONCE);
+    let line = r"printf 'stuck in \342\200\256fft\n' >&2; note hung x; sleep 100";
+    let _worker = calibrator(&cluster, 1, 1, line);
+    ingest(&cluster, 0, "1/a");
+    await_notes(&cluster, "hung", 1);
+    let tasks: Value = cluster.weir(&["tasks", "--json"]).succeeds().parse().unwrap();
+    cluster.weir(&["cancel", &tasks[0]["number"].to_string()]).succeeds();
+    let said = || cluster.weir(&["tasks"]).succeeds();
+    wait_until("its last words", || said().contains(r"| stuck in \u{202e}fft"));
+}

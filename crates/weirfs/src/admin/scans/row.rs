@@ -178,9 +178,10 @@ impl Row {
         }
     }
 
-    /// Its state, and whether it is short or late.
+    /// Its state, and whether it is short, late, or removed though it is not done.
     pub fn words(&self) -> String {
-        let flags = [(self.short, ", short"), (self.late, ", late")];
+        let is_abandoned = self.removed && self.state != State::Done;
+        let flags = [(self.short, ", short"), (self.late, ", late"), (is_abandoned, ", removed")];
         let flags = flags.into_iter().filter_map(|(is_so, word)| is_so.then_some(word));
         format!("{:?}", self.state).to_lowercase() + &flags.collect::<String>()
     }

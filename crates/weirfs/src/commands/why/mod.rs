@@ -264,12 +264,12 @@ impl Case<'_> {
         let is_news = |row: &Row| {
             row.fired_at.is_some() && (row.late && !row.short || row.state == State::Failed)
         };
-        if let Some(row) = table.rows.iter().find(|row| row.path == path && is_news(row)) {
+        if let Some(row) = table.rows.iter().find(|row| row.path == path && !row.removed && is_news(row)) {
             self.say(format!("{}: {}", row.words(), row.cause.as_deref().unwrap_or_default()));
         }
         let overview = self.overview;
         let mut scans = overview.scans.iter().flat_map(|page| &page.rows).map(|row| &row.scan);
-        if let Some(scan) = scans.find(|it| it.path == self.path && it.fired_ns.is_some()) {
+        if let Some(scan) = scans.find(|it| it.path == self.path && !it.is_gone) {
             Reading { scan, overview }
                 .failed()
                 .for_each(|it| _ = self.failure_of(Some(it.attempt)));
