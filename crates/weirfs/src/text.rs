@@ -20,7 +20,11 @@ pub fn path(path: &Path) -> Name {
 pub fn printable(text: &str) -> String {
     let shown = |letter: char| {
         let is_layout = matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-        if letter.is_control() || is_layout { letter.escape_debug().to_string() } else { letter.into() }
+        if letter.is_control() || is_layout {
+            letter.escape_debug().to_string()
+        } else {
+            letter.into()
+        }
     };
     text.chars().map(shown).collect()
 }

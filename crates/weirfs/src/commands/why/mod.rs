@@ -264,7 +264,9 @@ impl Case<'_> {
         let is_news = |row: &Row| {
             row.fired_at.is_some() && (row.late && !row.short || row.state == State::Failed)
         };
-        if let Some(row) = table.rows.iter().find(|row| row.path == path && !row.removed && is_news(row)) {
+        if let Some(row) =
+            table.rows.iter().find(|row| row.path == path && !row.removed && is_news(row))
+        {
             self.say(format!("{}: {}", row.words(), row.cause.as_deref().unwrap_or_default()));
         }
         let overview = self.overview;
