@@ -2,9 +2,12 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::Duration;
+
+use rustix::fs::{Dir, FileType, Mode, OFlags, ResolveFlags, openat2};
 
 use crate::janitor::{self, MARK};
 
@@ -48,14 +51,21 @@ impl Sandbox {
 
     /// Every ordinary file under `folder`. Mounts are not entered, since they may hang.
     pub fn files_under(&self, folder: &Path) -> Vec<PathBuf> {
-        let mounts = self.mounts();
-        let (mut files, mut folders) = (Vec::new(), vec![folder.to_owned()]);
-        while let Some(folder) = folders.pop() {
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let Ok(top) = fs::File::open(folder) else { return Vec::new() };
+        let (mut files, mut folders) = (Vec::new(), vec![PathBuf::from(".")]);
+        while let Some(below) = folders.pop() {
+            // The kernel refuses a mount, also one that a server is making just now.
+            let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let opened = openat2(&top, &below, flags, Mode::empty(), ResolveFlags::NO_XDEV);
+            for entry in opened.and_then(Dir::new).into_iter().flatten().flatten() {
+                let name = OsStr::from_bytes(entry.file_name().to_bytes());
                 match entry.file_type() {
-                    _ if mounts.contains(&entry.path()) => {}
-                    Ok(kind) if kind.is_dir() => folders.push(entry.path()),
-                    Ok(kind) if kind.is_file() => files.push(entry.path()),
+                    FileType::Directory if name != "." && name != ".." => {
+                        folders.push(below.join(name))
+                    }
+                    FileType::RegularFile => {
+                        files.push(folder.join(&below).join(name).components().collect())
+                    }
                     _ => {}
                 }
             }
