@@ -13,6 +13,7 @@ use weir_telescope::parse_bytes;
 const FILE_NAME: &str = "plan.json";
 /// How long before its scan's end a host falls silent, unless that is over half of the scan.
 const SILENT_BEFORE_US: i64 = 2_000_000;
+const SUMMING_WORKERS: u32 = 4;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Preset {
@@ -225,7 +226,12 @@ impl Plan {
         self.slow_mbit.filter(|_| !self.ingests(host) && host % 3 == 1).unwrap_or(self.mbit)
     }
 
-    /// The host that adds the parts' planes.
+    /// Whether a host has a worker that may add the parts' planes. The last few that calibrate do.
+    pub fn may_sum(&self, host: u32) -> bool {
+        self.parts && !self.ingests(host) && host + SUMMING_WORKERS >= self.hosts
+    }
+
+    /// The host that adds them over plain TCP.
     pub fn summing_host(&self) -> Option<u32> {
         self.parts.then_some(self.hosts - 1)
     }

@@ -104,7 +104,7 @@ impl<'a> Tasks<'a> {
             let duty = ["part", "{1}", "{part}", "{files}"];
             self.all_night.push(self.start(server, work, "the worker of parts", duty)?);
         }
-        if plan.summing_host() == Some(self.host) {
+        if plan.may_sum(self.host) {
             let mut work = server.task("work", "sum");
             work.args(["--each", "planes/*"]);
             self.all_night.push(self.start(server, work, "the worker of sums", ["sum", "{1}"])?);

@@ -1,5 +1,6 @@
 //! Which worker gets which match, and which attempt gets a slot.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::claims::{Key, Slot};
@@ -134,7 +135,8 @@ fn choose(
             if heft == 0 { 0 } else { ((heft + beside) << 16) / u64::from(load.pace.max(1)) };
         let busy =
             ((u64::from(load.held + load.parked) + beside) << 16) / u64::from(load.slots.max(1));
-        let busy = busy * u64::from(FAIR_PACE) / u64::from(load.pace.clamp(1, FAIR_PACE));
+        let pace = load.pace.clamp(1, FAIR_PACE);
+        let busy = (busy * u64::from(FAIR_PACE) / u64::from(pace), Reverse(pace));
         // It will be free again by the time that a directory fires, so a part goes where it is meant to.
         let is_meant = !is_far && found.seen.condition == Condition::Unfired;
         (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, time, busy)

@@ -197,7 +197,7 @@ fn heavy_matches_go_to_the_quickest_machines_one_each_and_the_others_elsewhere()
     bench.report(Report::Seen(vec![heavy("1/x"), heavy("1/y")]));
     bench.see(Condition::Ready, &["1/a", "1/b", "1/c", "1/d"]);
     let offers = workers.map(|worker| bench.offered(worker).join(" "));
-    assert_eq!(offers, ["1/a", "1/y", "1/b 1/c 1/d", "1/x"]);
+    assert_eq!(offers, ["1/b", "1/y", "1/a 1/c 1/d", "1/x"]);
     // The last scan is about to end, and its heavy matches are no reason to pass a quick machine over.
     bench.report(Report::Seen(vec![heavy("2/x")]));
     assert_eq!(bench.offered(workers[3]), ["1/x", "2/x"]);
