@@ -84,3 +84,5 @@ A developer who had written none of the library read it for other ways in which 
 - A `pread` that fetched more into its log named the descriptor a second time, with no turn, so a `dup2` could give it bytes of two files.
 - A lock that was taken again was judged by the mark alone, which a duplicate has too.
 - If the answer to a question for a ring was lost, the slot's last descriptor could take the new ring for its own.
+
+The seeded programs then ran with seeds that they had not had: 28 for threads and for streams, 8 for edits, 3 for mappings and 2 for windows. All agreed with a plain file. The four new tests of raw calls, private streams and calls by offset also pass as an ordinary user on Linux 6.1.
