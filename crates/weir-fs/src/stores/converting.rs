@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use weir_core::{DirId, Entry, Kind, Meta, Name, Refusal, Rename, State, digest};
 
 use crate::awaiting::Place;
@@ -49,7 +49,9 @@ impl<H: Host> Fs<H> {
             Rename { no_replace: true, ..Rename::new((*dir, name.clone()), (twins[dir], name)) }
         });
         let renames = stream::iter(Vec::from_iter(renames)).map(|rename| self.rename(rename));
-        renames.buffer_unordered(RENAMES_AT_ONCE).try_collect::<Vec<_>>().await?;
+        // None is left under way for a second try to race with.
+        let moved: Vec<_> = renames.buffer_unordered(RENAMES_AT_ONCE).collect().await;
+        moved.into_iter().try_for_each(|it| it.map(drop))?;
         for (_, Walked { dir, path, .. }) in folders.iter().rev() {
             self.rmdir(*dir, path.split().1.into()).await?;
         }
