@@ -12,6 +12,6 @@
 
 **A full spill.** At first, files that `--spill` had no room for stayed in memory, and both versions could still be lost. A version that replaces one on disk now goes beyond `--spill`, as a file does that replaces another, since the old one is about to give its room back. For a freed input the limit holds, as it does for files.
 
-**Open.** Of a store that several tasks fill, only the files of those tasks that have opened an input go to disk before that input is freed.
+**Several tasks.** Of a store that several tasks filled, only the files of those that had opened an input went to disk before it was freed. Now the shard's leader asks, before any store frees an input under `until`, whether that is on a disk. If so, all the store's files go there first.
 
-**Tests.** In `stores faults`: `a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk` and `a_version_replaces_one_on_disk_only_from_a_disk_though_the_spill_has_no_room`.
+**Tests.** In `stores faults`: `a_crash_of_every_node_leaves_what_has_replaced_a_version_or_an_input_on_disk`, `a_crash_of_every_node_leaves_a_store_that_has_freed_an_input_which_a_writer_never_opened` and `a_version_replaces_one_on_disk_only_from_a_disk_though_the_spill_has_no_room`.

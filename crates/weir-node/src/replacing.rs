@@ -101,11 +101,24 @@ impl Node {
         let node = &self;
         let protect = |(output, inputs)| async move {
             if node.is_any_on_disk(inputs).await {
-                node.sync_committed(output).await;
+                node.sync_member(output).await;
             }
         };
         stream::iter(outputs).for_each_concurrent(ASKED_AT_ONCE, protect).await;
         self.0.shell.input(weir_core::Input::Protected(number));
+    }
+
+    /// Puts a committed file on a disk that has room for it, or all the files of a store.
+    async fn sync_member(&self, id: GenId) {
+        let sample = self.0.shell.find(Query::Sample, id).await;
+        let Some(sample) = sample.filter(|it| it.generation.id != id) else {
+            return self.sync_committed(id).await;
+        };
+        // Only a retired node is refused, and that frees nothing.
+        let pages = self.last_version(&sample.path).await.unwrap_or_default();
+        let entries = pages.iter().flat_map(|page| &page.entries);
+        let files = Vec::from_iter(entries.filter_map(|(_, it)| Some(it.file()?.current.id)));
+        self.sync_outputs(files, Vec::new()).await;
     }
 
     /// Tells the holders of `inputs` that a task has made `heirs` from them, since another reader may be the one to

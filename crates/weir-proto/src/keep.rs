@@ -84,6 +84,7 @@ pub struct Awaited {
     /// Its `made_from` is sorted, since thousands may be kept until one file.
     output: Generation,
     is_condensed: bool,
+    pub is_store: bool,
 }
 
 impl Awaited {
@@ -96,12 +97,13 @@ impl Awaited {
     /// `None` unless `entry`, which is at `path`, [may be](Self::may_be) one.
     pub fn new(path: Name, entry: Entry) -> Option<Self> {
         let is_condensed = Self::may_be(&entry).then(|| entry.is_condensed())?;
+        let is_store = entry.store.is_some();
         let mut output = match entry.kind {
             crate::Kind::File(file) => file.current,
             _ => *entry.store?,
         };
         output.made_from.sort_unstable();
-        Some(Self { path, output, is_condensed })
+        Some(Self { path, output, is_condensed, is_store })
     }
 
     /// Whether it lets `kept` go, which is at `path` under `rule`.
@@ -180,7 +182,8 @@ mod tests {
         let frees = |change: fn(&mut Generation, &mut Generation)| {
             let (mut kept, mut output) = (committed(1), committed(2));
             change(&mut kept, &mut output);
-            let output = Awaited { path: "image".into(), output, is_condensed: false };
+            let output =
+                Awaited { path: "image".into(), output, is_condensed: false, is_store: false };
             output.frees(&kept, &"raw".into(), &rules.files[0])
         };
         assert!(frees(|_, _| {}));
@@ -197,7 +200,12 @@ mod tests {
             let dates = Dates { written_at, ..Dates::default() };
             Generation { dates, ..Generation::growing(id, Default::default(), None) }
         };
-        let output = Awaited { path: "image".into(), output: written(2), is_condensed: false };
+        let output = Awaited {
+            path: "image".into(),
+            output: written(2),
+            is_condensed: false,
+            is_store: false,
+        };
         assert!(output.came_after(&written(1)) && !output.came_after(&written(3)));
     }
 }

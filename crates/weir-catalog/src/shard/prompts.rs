@@ -168,7 +168,8 @@ impl Prompts {
 fn frees(shard: &Shard, output: &Awaited, kept: GenId) -> Option<Option<GenId>> {
     let (kept, path) = shard.generation(kept).zip(shard.path_of(kept))?;
     let is_freed = output.frees(&kept, &path, shard.rules.pipeline.file_rule(&path)?);
-    is_freed.then(|| (!output.is_made_from(&kept, &path)).then(|| output.id()))
+    // Of the tasks that have filled a store, some may know nothing of the input.
+    is_freed.then(|| (output.is_store || !output.is_made_from(&kept, &path)).then(|| output.id()))
 }
 
 /// Whether a directory's `exit` or `after` rule is met.

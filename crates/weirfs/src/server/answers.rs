@@ -93,7 +93,7 @@ impl Server {
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
             Ask::LastVersion(path) => {
-                for page in self.last_version(&path).await? {
+                for page in self.node.last_version(&path).await? {
                     reply.send(&Some(page)).await?;
                 }
                 return reply.send(&None::<()>).await;

@@ -2,8 +2,7 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use weir_core::{
-    Attempt, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, State, StoreOp, StorePage,
-    Topic,
+    Attempt, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, State, StoreOp,
 };
 use weir_node::Walked;
 use weir_node::awaiting::{NO_STORE, Place, await_whole};
@@ -53,32 +52,6 @@ impl Server {
             );
         }
         Ok(())
-    }
-
-    /// See [`Ask::LastVersion`](crate::admin::Ask::LastVersion).
-    pub(super) async fn last_version(&self, path: &Name) -> Result<Vec<StorePage>> {
-        let Some(top) = self.node.pipeline().store_top(path).map(Name::from) else {
-            return Ok(Vec::new());
-        };
-        let Kind::Dir(dir) = self.node.resolve(&top, true).await?.1.kind else {
-            return Ok(Vec::new());
-        };
-        let mut listed = None;
-        // A version that goes meanwhile has a successor.
-        loop {
-            self.node.sync(Topic::Dir(dir)).await;
-            let version = self.node.look(dir, |view| Some(view.info().head()?.version)).await;
-            let Some(version) = version.filter(|&it| listed.replace(it) != Some(it)) else {
-                return Ok(Vec::new());
-            };
-            if let Some(mut pages) = self.node.list_version(dir, version).await? {
-                for page in &mut pages {
-                    let below = &page.folder;
-                    page.folder = if below.is_empty() { top.clone() } else { top.join(below) };
-                }
-                return Ok(pages);
-            }
-        }
     }
 
     /// Nothing could be added to a folder that the new rules leave undeclared.

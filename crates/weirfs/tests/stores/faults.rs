@@ -93,3 +93,18 @@ fn a_version_replaces_one_on_disk_only_from_a_disk_though_the_spill_has_no_room(
     cluster.weir(&["up"]).succeeds();
     assert_eq!(cluster.task(2, "r", "cat raw/a.ms/{table.f0,more}").succeeds(), "one\ntwo\n");
 }
+
+#[test]
+fn a_crash_of_every_node_leaves_a_store_that_has_freed_an_input_which_a_writer_never_opened() {
+    let rules = "files = [{ path = 'sky', readers = ['w'], keep.until = 'a.zarr' }]
+        directories = [{ path = 'a.zarr', writer = 'w', store = true, commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "o", "echo two | dd of=sky conv=fsync").succeeds();
+    cluster.task(1, "w", "mkdir a.zarr; echo one > a.zarr/0").succeeds();
+    cluster.task(2, "w", "cat sky > a.zarr/1").succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    wait_until("the input to be freed", || is_freed(&cluster, "sky"));
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat a.zarr/{0,1}").succeeds(), "one\ntwo\n");
+}
