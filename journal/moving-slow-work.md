@@ -66,9 +66,33 @@ The nights are as above, on seven busy cores. Each figure is the latest image of
 An imager's first wait is in its `open`, which counts as one for the catalog, so the first try did not see it. The 27.9 s were the night's last scan, and were not traced. The last two changes were not timed apart.
 Three nights of five still miss the goal of 3 s. The news that the match is whole, and the report, both cross the full link. How long they take was not measured.
 
+## A follower that trails
+
+At full size, [a busy chunk on a slow machine](full-size-parts.md#why-the-last-were-last) held its scan for 9 s. It was never moved, and rightly: by the close, a repeat would have had the whole chunk to do again. Only an early move gains.
+
+So an attempt's node also follows two backlogs while its match grows: what has been written against what the attempt has read, and what it has written against what has left for its second copy (weirfs `server/trailing.rs`).
+The first showed on two of the machines that held a scan, and the second on two others.
+
+| It is moved when | Why |
+|---|---|
+| The oldest byte in the two has waited 1 s and a 32nd of the attempt's time, and 8 MiB wait | A hiccup costs more to repeat the later it comes. At 45 of 60 MB/s it is found after 5 s, at 50 after 8, and at 58 never |
+| That backlog is above the least that it has had, and has grown more than once | A late starter that gains, and a reader of one burst, are not slow |
+| No more than half of the usual time has gone for which a match grows, or 15 s before one has been seen | A repeat at twice the stream's rate then still catches up by the close |
+| Over five attempts run, at most a quarter of the nodes trail, and a well node has a free slot | As above |
+
+Nine servers ran two scans of 12 s, with six chunks of 72 MB. One calibrator's link was held to 28 Mbit/s, which is 58% of what its chunk needs. Each figure is a scan's last close to its image, on a busy host.
+
+| The slow way | Before, s | Now, s | The repeat began after, s |
+|---|---|---|---|
+| Out | 3.4, 3.3 | 0.2, 0.2 | 2.7, 3.2 |
+| Both | 1.1, 1.8 | 0.5, 0.2 | 4.1, 3.8 |
+
+The chunks were small enough to repeat after the close, which is what the old build did. Slow cores were not tried. The slow node got a chunk of the second scan too, since the others' slots were still held by the first.
+
 ## What is left
 
-- An attempt is moved only once its match is whole, or its node is silent. A follower that falls behind in mid-scan is not.
+- A follower that falls behind in the second half of its scan is not moved until the close, and a large one not even then.
+- An output that trails because its second is slow, and not so slow as to be raced, counts against its writer's node.
 - A node that stays slow is tried again when its time is up, which costs that scan the limit once more.
 - A node that is slow by less than the limit is never found, so short scans gain nothing.
 - An attempt whose success is logged when its node falls silent still waits for the retirement.

@@ -924,7 +924,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [scans-that-fit-can-gridlock](scans-that-fit-can-gridlock.md) **(open)** | Scans that fit can still gridlock |  |
 | [part-frees-another-parts-members](part-frees-another-parts-members.md) | A part freed the members of another |  |
 | [head-commits-before-its-ranks](head-commits-before-its-ranks.md) | A task's own files committed before those of its ranks |  |
-| [crash-beside-refusing-spill-stalls-a-commit](crash-beside-refusing-spill-stalls-a-commit.md) **(open)** | After a crash, a commit stalls where no node can write its spill |  |
+| [crash-beside-refusing-spill-stalls-a-commit](crash-beside-refusing-spill-stalls-a-commit.md) | After a crash, a commit stalls where no node can write its spill |  |
 | [comeback-forgets-its-stores](comeback-forgets-its-stores.md) | A task that went on after a crash forgot its stores |  |
 | [shared-cache-gets-ebusy](shared-cache-gets-ebusy.md) | Jobs that share a compile cache get `EBUSY` |  |
 | [salvage-into-a-pipe-that-pauses](salvage-into-a-pipe-that-pauses.md) | `weir salvage FILE -` fails when its pipe pauses |  |
@@ -939,7 +939,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [flagger-cannot-add-a-subtable](flagger-cannot-add-a-subtable.md) | A flagger could not add a subtable |  |
 | [first-look-misses-a-freeing-after-a-reset](first-look-misses-a-freeing-after-a-reset.md) | After a reset, an attempt's first look missed the freeing of its input |  |
 | [lost-store-is-owed-unseen](lost-store-is-owed-unseen.md) **(open)** | Status does not name a removed store that was lost before it was saved |  |
-| [starting-server-passes-its-memory](starting-server-passes-its-memory.md) **(open)** | A server that starts on a long log passes its memory limit |  |
+| [starting-server-passes-its-memory](starting-server-passes-its-memory.md) | A server that starts on a long log passes its memory limit |  |
 | [earlier-failures-bar-a-comeback](earlier-failures-bar-a-comeback.md) | After thousands of failed tasks, none could go on after a supervised crash |  |
 | [dead-name-server-stops-commits](dead-name-server-stops-commits.md) | A dead first name server stops every commit |  |
 | [clean-retry-takes-a-link-from-a-fired-directory](clean-retry-takes-a-link-from-a-fired-directory.md) | A clean retry took a link from a fired directory |  |

@@ -1,16 +1,12 @@
-# After a crash, a commit stalls where no node can write its spill
+# After a crash, a commit stalled where no node could write its spill
 
-**Found by** independent testing of [a server that comes back](../a-server-that-comes-back.md). It is open, and its cause is not known.
+**Found by** independent testing of [a server that comes back](../a-server-that-comes-back.md).
 
-**How it shows.** Three supervised nodes ran under `scripts/old-kernel 6.1`, with their data in the guest's `/tmp`, an overlay over tmpfs. Writes to the spill get `EINVAL` there, probably since the overlay takes `O_DIRECT` and the tmpfs does not.
+**How it showed.** Three nodes ran on Linux 6.1, with their data in an overlay over tmpfs. A file was written, one of its holders crashed and came back, and the file was written again. It stayed growing, with status healthy.
 
-1. A shell wrote `f` and `g` on n2.
-2. A task with `handles_errors` opened `f` on n1, began an output, and read `g`.
-3. n1's server was killed, and came back.
-4. A shell wrote `f` and `g` again on n2.
+**Cause.** That overlay accepts `O_DIRECT`, and then gives `EINVAL` for each read and write, so nothing could be spilled. After a crash the old generation may be on a disk, so its successor must be on one before it commits, and it waited for that.
+Status said nothing, because only a spill that was to free memory counted as the disk's failure.
 
-`f` stayed growing, with status healthy, and the task waited for its commit. Two runs showed that wait, and two more stalled where nobody looked. No wrong bytes were read.
+**Fix.** A segment's file goes through the page cache if its first direct read gives `EINVAL`. A disk that refuses a copy which it must take is named in status. The commit still waits while every holder's disk refuses, since a power cut could otherwise take both versions.
 
-With the data in `/dev/shm`, the same steps passed, in one run. So they did in `/tmp` without the crash. A crash without `--supervise` was not tried, and nor was a disk that refuses writes on a later kernel.
-
-**Tests.** None.
+**Tests.** The store's `a_disk_that_refuses_a_copy_which_it_must_take_is_named_until_it_recovers`. The overlay has no test. Those steps were run by hand under `scripts/old-kernel 6.1`: `weir wait` timed out before the fix, and gave 0 after it.

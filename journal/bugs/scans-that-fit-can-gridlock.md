@@ -24,3 +24,5 @@ In the second, the scan that lacks a chunk stays the oldest, so no other gets it
 They are then below the reserve's limit, and lifting it does not free seed 11. So a server's giving it up after 30 s, which the model lacks, would come too late.
 
 **Tests.** The two `known_bug_…` in `weir-sim/tests/room.rs`.
+
+**Other cures** were [tried in the model](../where-slow-and-full-nodes-stand.md#a-growing-file-cannot-move). Only moving growing files ended the nights at 70%.

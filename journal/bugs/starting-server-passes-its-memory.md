@@ -1,10 +1,12 @@
-# A server that starts on a long log passes its memory limit
+# A server that started on a long log passed its memory limit
 
 **Found by** independent testing: the outside check's rule `memory`, with seed 707024 on 252fd58d.
 
-**How it shows.** Servers with `--memory 64MiB` had peaked at 161 to 194 MiB, of 160, within seconds of their start, after `weir up` or a crash of all nodes. The peaks rose with the run: the highest was 161 MiB after 4 minutes, 177 after 12 and 194 after 22.
-Three of the catalog's logs were 16 to 25 MB long at about minute 19. Nothing was lost, and no answer was wrong.
+**How it showed.** Servers with `--memory 64MiB` had peaked at 161 to 194 MiB, of 160, within seconds of their start. Three of the catalog's logs were 16 to 25 MB long. Nothing was lost, and no answer was wrong.
 
-**Cause.** It was not traced. The likely one is that the log's records, the groups that are rebuilt from them and the snapshots for peers are in memory at once. The run had filled the 8 MiB for records of failed tasks.
+**Cause.** The log was in memory several times over: as it was read, as a copy for the core, and as two more for the new file. All its entries were then copied and applied in one batch, and each one's changes were kept until the end.
+Nothing measured the process until its arena was first used, so the whole program stayed resident too.
 
-**Open.** Leave some memory free beyond the limit. There is no test but the outside check.
+**Fix.** The core takes the records and drops them group by group. The new file is copied from the old one a frame at a time. Entries are applied 256 KiB at a time, and a replica that does not lead drops their changes. The process is measured whenever the catalog has grown by a MiB.
+
+**Test.** None, since the log takes most of a minute to make. With 2,640 links of 4,000 bytes and then 60,000 changes of mode, three servers started on logs of 18 MB. They peaked at 227 to 235 MiB before, and at 115 to 132 after, in builds for debugging. The parts were not measured apart.
