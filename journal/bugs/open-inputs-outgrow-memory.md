@@ -17,3 +17,5 @@
 
 **Since 84f244c1,** independent testing finds the server of `open-inputs-outgrow-memory` at 129 MiB in 4 runs of 4, where 128 are promised. That commit's reached 127 or 128 in 4 of 4. The cause of the difference is not known.
 `scout-outgrows-memory` reached 226 MiB, and 220 on that commit, in one run each.
+
+**That is ended.** A handle costs more than its estimate if each is of another file. From 12,000 on, an `open` now also needs the process to be 16 MiB below its limit, and that server peaks at 109 MiB. The case has no test, since it makes 24,000 files.

@@ -212,7 +212,7 @@ pub fn can_take(shared: &Shared, bytes: usize) -> bool {
 }
 
 /// Whether the process is at least `bytes` below its limit.
-fn leaves(Shared { budget, caps_process, pressure, .. }: &Shared, bytes: usize) -> bool {
+pub fn leaves(Shared { budget, caps_process, pressure, .. }: &Shared, bytes: usize) -> bool {
     let used_bytes = || resident_bytes().unwrap_or(0) + pressure.unseen_bytes.load(Relaxed);
     !caps_process.load(Relaxed)
         || used_bytes() + bytes <= budget.memory_bytes + OVERHEAD_BYTES as usize

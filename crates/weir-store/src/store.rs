@@ -229,6 +229,11 @@ impl Store {
         crate::overhead::spare_bytes(budget, withheld_bytes.load(Relaxed)) as u64
     }
 
+    /// Whether the process is at least `bytes` below its limit now.
+    pub fn is_below_limit_by(&self, bytes: usize) -> bool {
+        crate::overhead::leaves(&self.0.shared, bytes)
+    }
+
     /// Has [`Self::cap_process`] leave room for the heap to grow by this much at any moment.
     pub fn expect_burst(&self, bytes: usize) {
         let Shared { burst_bytes, budget, .. } = &*self.0.shared;

@@ -25,6 +25,9 @@ const SMALL_STORE_BYTES: u64 = 80 << 20;
 const FULL_STORE_BYTES: u64 = 47 << 20;
 /// The catalog takes from the same room once it has this much, which covers these files' own names.
 const CATALOG_BYTES: u64 = 24 << 20;
+/// Handles cost more if each is of another file. So above this estimate, the process must have this much left.
+const TRUSTED_BYTES: u64 = 60 << 20;
+const LEFT_BYTES: usize = 16 << 20;
 
 /// The heap's room for these files, if the store gives up `given_bytes`. What a larger store gives beyond
 /// half of `--memory` is left for all else that a busy server has on its heap.
@@ -95,7 +98,7 @@ impl GrowingFiles {
 
     /// The same beside the catalog alone, for what each of these files may bring with it.
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.fits(bytes, 0)
+        self.fits(bytes, 0) && (bytes < TRUSTED_BYTES || self.node.is_below_limit_by(LEFT_BYTES))
     }
 
     /// The others have limits of their own, so a little always fits.

@@ -251,6 +251,11 @@ impl Node {
         self.0.store.spare_bytes()
     }
 
+    /// Whether the process is at least `bytes` below its memory limit now.
+    pub fn is_below_limit_by(&self, bytes: usize) -> bool {
+        self.0.store.is_below_limit_by(bytes)
+    }
+
     /// See [`weir_store::Store::is_short_of_heap`].
     pub fn is_short_of_heap(&self) -> bool {
         self.0.store.is_short_of_heap()
