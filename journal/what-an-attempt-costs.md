@@ -75,7 +75,7 @@ The round trips were counted from the code and the order of the requests in a tr
 
 | Change | Its own gain | Test in `work costs` |
 |---|---|---|
-| A command is started by a `clone` that shares its runner's memory until the `exec` | Its ceiling, `posix_spawn`, was timed in the runs above: `true` went to 1,598, 1,661 and 1,860 a second, and from 2.4 to 1.8 ms outside the servers | The runner takes under 5 page faults for an attempt |
+| A command is started by a `clone` that shares its runner's memory until the `exec` | The runner took about 50 page faults for an attempt, and now takes none. Its ceiling, `posix_spawn`, was timed in the runs above: `true` went to 1,598, 1,661 and 1,860 a second, and from 2.4 to 1.8 ms outside the servers | The runner takes under 5 page faults for an attempt |
 | A task that frees `"until-read"` files finds their holders in its views | One catalog request for each input, up to 2,048, all between an imager's exit and its commit. That was 1,600 for a scan at one shard's leader, and two round trips in series for each 64. It was not timed | Fewer such requests than inputs |
 
 `posix_spawn` itself cannot be used, since it cannot make the command die with its `weir run`.
