@@ -245,16 +245,20 @@ impl End {
             fs.growing_files.clone().end_resting(state.clone()).await;
         }
         self.found.files = self.growing_files();
+        if state.work().is_some() && !state.writes_alone() {
+            // From then on, no other task joins one that has had none.
+            join_all(self.found.files.iter().map(|it| it.judged())).await;
+        }
         if let Some(outputs) = self.outputs() {
             outputs.seal(state, self.end.mishap()).await;
-        } else {
-            let mut unfinished = self.conclude(self.found.files.clone()).await;
-            if self.life.is_well() {
-                join_all(unfinished.iter().map(|it| self.leave(it))).await;
-            }
-            unfinished.retain(|growing| !growing.is_deleted());
-            (self.found.own_count, self.found.unfinished) = (unfinished.len(), unfinished);
         }
+        let unsealed = self.found.files.iter().filter(|it| !it.is_sealed_by(state));
+        let mut unfinished = self.conclude(unsealed.cloned().collect()).await;
+        if self.life.is_well() {
+            join_all(unfinished.iter().map(|it| self.leave(it))).await;
+        }
+        unfinished.retain(|growing| !growing.is_deleted());
+        (self.found.own_count, self.found.unfinished) = (unfinished.len(), unfinished);
         Upshot::Done
     }
 
@@ -561,7 +565,8 @@ impl End {
 
     fn outputs(&self) -> Option<Outputs<'_>> {
         let work = self.task.state.work()?;
-        Some(Outputs::of(&self.task.fs, work, self.found.files.clone()))
+        let sealed = self.found.files.iter().filter(|it| it.is_sealed_by(&self.task.state));
+        Some(Outputs::of(&self.task.fs, work, sealed.cloned().collect()))
     }
 
     fn fail_lent(&self, mishap: &str) {

@@ -24,7 +24,13 @@ impl GrowingFile {
 
     /// The attempt of `weir work` whose success it waits for.
     pub fn attempt(&self) -> Option<Arc<TaskState>> {
-        self.first_task().filter(|task| task.work().is_some() && !self.is_deleted())
+        self.first_task().filter(|task| self.is_sealed_by(task) && !self.is_deleted())
+    }
+
+    /// Whether it is to commit with the success of `task`, which writes it. Another may have joined a clean task's
+    /// file at the last moment.
+    pub fn is_sealed_by(&self, task: &TaskState) -> bool {
+        task.writes_alone() || task.work().is_some() && !self.is_shared()
     }
 
     /// Whether it will fail even if the task that it waits for ends well, as one does that is short of its `bytes`.
@@ -150,9 +156,9 @@ impl Hold {
 
 impl State {
     fn excludes(&self, task: &TaskState) -> bool {
-        let is_attempt = task.work().is_some();
+        let is_attempt = task.writes_alone();
         let mut others = self.tasks.iter().filter(|other| other.key != task.key);
-        !self.growth.is_deleted() && others.any(|other| is_attempt || other.work().is_some())
+        !self.growth.is_deleted() && others.any(|other| is_attempt || other.writes_alone())
     }
 
     /// A task that has failed commits nothing more.

@@ -240,6 +240,12 @@ impl TaskState {
         run.work.as_ref().or(run.late_work.get()).map(|work| &**work)
     }
 
+    /// Whether no other task may join its files. A clean task only ends as an attempt does, and lets them.
+    pub fn writes_alone(&self) -> bool {
+        self.run.as_ref().is_some_and(|it| it.work.is_some())
+            || self.work().is_some() && self.has_kin()
+    }
+
     /// Whether it has ranks, or is made of some.
     pub fn has_kin(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.kin.is_several())

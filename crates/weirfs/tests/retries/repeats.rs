@@ -170,3 +170,16 @@ fn a_clean_task_whose_node_dies_among_its_commits_has_succeeded_with_all_of_them
     assert_eq!(rows, "tuesday\n".repeat(600));
     wait_until("its success to stand", || (step(&cluster, "w").1, awaited(&cluster)) == (1, 0));
 }
+
+#[test]
+fn clean_tasks_of_one_node_append_to_a_file_while_another_is_sealing_it() {
+    let cluster = Cluster::start(WEIR, "steps.w.retry = 'clean'");
+    cluster.task(0, "prepare", "touch rows").succeeds();
+    let tasks = |side| {
+        let run = format!("$WEIR run --node n1 --step w --task {side}$n");
+        cluster
+            .shell(0, &format!("for n in {{1..25}}; do {run} -- sh -ec 'echo row >> rows'; done"))
+    };
+    ["a", "b"].map(tasks).into_iter().for_each(|it| drop(it.succeeds()));
+    assert_eq!(cluster.task(1, "r", "cat rows").succeeds(), "row\n".repeat(50));
+}
