@@ -39,6 +39,20 @@ The earlier figures came from another, busier machine, and from programs that al
 | Attempts off the root group | **Not built:** sharded queues, a start that is logged with its claim, one round for a node's new matches, and commands that the worker starts itself. [The reasons](what-an-attempt-costs.md#what-was-not-built) now have the measurements above. Built: a first attempt asks no shard what it has left, runners are used again, and a new scout goes newest first |
 | Ranks are one task | [Built](ranks-as-one-task.md), and tested with `mpirun` and `srun`. A task whose own file [cannot commit with theirs](bugs/head-commits-before-its-ranks.md) now fails |
 
+## Five freeing bugs put back
+
+`crates/weir-sim/plant-bugs lives:` on 27193e49, with 500 seeds for each. The simulator finds all five.
+
+| Bug | Seeds that find it |
+|---|---|
+| [A success outlived its output](bugs/succeeded-task-loses-its-file.md) | 499 |
+| [A finished match ran again](bugs/finished-match-runs-again-on-freed-input.md) | 500 |
+| [Sealed outputs failed after a freeing](bugs/down-frees-inputs-of-sealed-outputs.md) | 237, most of them only as a hang |
+| [A failed repeat still freed](bugs/failed-repeat-still-frees-its-input.md), in either half of its fix | 181 and 11 |
+| [An older attempt overwrote its repeat](bugs/older-attempt-overwrites-its-repeat.md) | 65 |
+
+The simulator does not model what goes to disk before a freeing. Only tests on real servers cover that (`keeping power`).
+
 ## Losses that are left
 
 | Bug | What is left | Why |
