@@ -19,7 +19,7 @@ It needs no lost node if a provisional success is taken back. A task appended to
 
 **Fix.** A task of a clean step now ends as an attempt does, by the way that a task with ranks has: its growing files are sealed, its success is logged with them, and then they commit, on its node or without it.
 `retries repeats::a_clean_task_whose_node_dies_among_its_commits_…` tests that.
-The first version also kept other tasks out of those files, as an attempt does, so a peer that appended at that moment got `EBUSY`. A reading of the code found that before any release. The peer now waits for the commit, or shares the file, as before.
+The first version also kept other tasks out of those files, as an attempt does, so a peer that appended at that moment got `EBUSY`. A reading of the code found that before any release, and a peer that was timed for it met it once in 40 tries. The peer now waits for the commit, or shares the file, as before. `clean_tasks_of_one_node_append_…` runs such peers, but cannot force that moment, and passed without this fix too.
 
 **Cost.** Two more changes and two questions at the root group, for each such task that has a growing file at its end.
 
