@@ -38,7 +38,7 @@ So the root group still takes a start, an end and a report of the commits for ea
 ## Timed, with each leader's share
 
 `bench/attempts/attempts.py` is the scan that was profiled above, with programs that only copy and check: 1,600 chunks of 100 KB, written over 5 s, with 3 s between scans. It reads each thread's CPU time from `/proc`.
-These are three runs of a release build of 3c8b878b, which is fb1aa01c with this benchmark, the fixes for power cuts and a switch for `posix_spawn`. The machine had 32 virtual cores of an AMD EPYC, and ran nothing else. A night's time is the median of its inner scans.
+These are three runs of a throwaway release build: fb1aa01c with this benchmark, the fixes for power cuts and a switch for `posix_spawn`. The machine had 32 virtual cores of an AMD EPYC, and ran nothing else. A night's time is the median of its inner scans.
 
 | Five nodes, eight cores | Result | CPU each, ms | Catalog, log | FUSE | Links, runtime, rest | Outside the servers | Cores busy | Root leader's thread | Busiest shard leader's |
 |---|---|---|---|---|---|---|---|---|---|

@@ -5,7 +5,7 @@ The aim was to make a task's life one state machine that is cheap, is simulated,
 
 ## The figures
 
-"Before" is 0.11.0. "Timed" is the median of three runs of `bench/attempts/attempts.py` on 3c8b878b, alone on its machine, before the fork was removed. "Final" is the same on the last commit.
+"Before" is 0.11.0. "Timed" is the median of three runs of `bench/attempts/attempts.py` on fb1aa01c with the fixes for power cuts, alone on its machine, before the fork was removed. "Final" is the same on the last commit.
 The earlier figures came from another, busier machine, and from programs that also made and checked a pattern in every byte. So only the counts compare exactly.
 
 | On eight cores and five nodes, unless said | Before | Timed | Final | Limit | Goal |
