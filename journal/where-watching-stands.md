@@ -38,7 +38,7 @@ Only 7a91932b had `weir progress` run every second, so the figures include that.
 | The same, worst scan, ms | 168.1 (151.3 to 188.9) | 166.8 (162.3 to 191.4) | 0.99 |
 
 Each median is within the other's range, but the servers took more in eight of the ten pairs, by 1.8% in the median pair. So the cost is real, and about 2% of the servers' CPU. The runs' spread is too wide to say on which side of 2% it lies.
-It was not measured at full size, where files are thousands of times as large and scans come 576 times as seldom, nor after the fixes, which add one short field to a reader's news.
+It was not measured at full size, where files are about a thousand times as large and scans come 576 times as seldom, nor after the fixes, which add one short field to a reader's news.
 
 ## What is left
 
@@ -51,11 +51,12 @@ It was not measured at full size, where files are thousands of times as large an
 Releases 0.8.0 (7173be9), 0.10.0 (189ffbe9) and 0.11.0 (5b1eb715) were built, and each stored a night with `weir down`. It had streamed, spilled, saved, freed, failed and accepted files, a failed rewrite, links, a sparse file and odd names,
 a saved zarr array, a MeasurementSet, and fired and unfired scans. The last two also had 134 and 144 MiB in the overflow, a short scan, and a queue with finished, waiting and given-up matches. Its rules lacked three of the declarations that are now needed.
 
-**All three open whole.** On every node, each of the 385 or 399 names had its mode, state, mark and checksum, and each committed file its size and time. They did again after `weir down`, and after a node's death. The steps' counts and the saved copies were the same.
+**All three open whole,** with 7a91932b, and with 3939397d, which no longer infers stores. On every node, each of the 385 or 399 names had its mode, state, mark and checksum, and each committed file its size and time. They did again after `weir down`, and after a node's death. The steps' counts and the saved copies were the same.
 The one difference is that a file which 0.8.0 accepted now says that it is incomplete, as such files have since 0.9.0. The night then went on: waiting scans fired, failed tasks were repeated, inputs were freed, and no finished match ran again.
 
 | From 0.11.0 | With this release |
 |---|---|
 | The README, and the examples `shell`, `snakemake`, `radio` and `nights` | They run as they are |
+| The two Slurm examples | They run as they are, in the tests' own Slurm |
 | The tutorial | It runs once its count has a `matching`, as the changelog says |
-| `nights`, with its own output piped into `tee` | Its `weir retries` refuses a line, and names `--ignore-pipes` |
+| `nights`, with its own output piped into `tee` | Its `weir retries` refuses a line, and names `--ignore-pipes`. Whether 0.11.0 did too was not found out |

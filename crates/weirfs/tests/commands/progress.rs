@@ -285,11 +285,11 @@ fn a_scan_is_not_done_while_a_part_is_left_nor_after_its_failure_and_a_reset() {
     let first = cluster.scratch().join("first");
     let work = ["work", "--step=image", "--each=cal/*", "--parts=2", "--slots=1", "--", "sh", "-c"];
     let line = r#"if mkdir "$0"; then echo > "$1"; else
-        while [ -d "$0" ]; do sleep 0.02; done; echo no flux >&2; exit 3; fi"#;
+        until [ -e "$0/go" ]; do sleep 0.02; done; echo no flux >&2; exit 3; fi"#;
     let more = [line, first.to_str().unwrap(), "{mount}/images/{part}", "{files}"];
     let worker = cluster.spawn_weir(&[&work[..], &more].concat());
     still_reading(&cluster, "1 of the 2 parts of image are known to have finished");
-    std::fs::remove_dir(first).unwrap();
+    std::fs::write(first.join("go"), "").unwrap();
     cluster.weir(&["finish", "cal"]).succeeds();
     worker.wait().fails();
     row(&cluster, "cal/1", "failed");
