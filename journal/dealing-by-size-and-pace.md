@@ -43,6 +43,8 @@ A model replayed that run's 300 paces, dealt by those of the 20 s before each sc
 
 Nothing is known of a night's first scan, or of a step whose names never repeat. So that a slow machine is less likely to draw a busy band there, one below three quarters of the full pace gets fewer matches in proportion.
 
+**Two faults showed only in a real night.** The other matches were first dealt by all that a worker held, so one with many in a scan got few in the next, and then nine. They now go by the same scan's alone. And a busy chunk is the last to commit, so the second scan often began before its size was known. A name whose first file still grows now counts as heavy.
+
 ## Second copies
 
 A writer sends the second copy of a part's member to a node on which a part will run. It now leaves out those below three quarters of the middle pace. A slow machine then holds only what it wrote, and each of those members has a quick holder to go to.

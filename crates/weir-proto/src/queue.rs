@@ -81,9 +81,14 @@ pub struct Sighting {
     pub condition: Condition,
     /// The nodes that have its bytes.
     pub near: Vec<NodeId>,
-    /// A growing file that is expected to be far larger than most counts as so many more of those.
+    /// How many of the usual files a growing one is expected to weigh. It is 0 if that is not known, or if files are small.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub heft: u8,
+}
+
+impl Sighting {
+    /// The least [`Self::heft`] of a heavy match. Smaller differences are chance, which the next file will not repeat.
+    pub const HEAVY: u8 = 3;
 }
 
 fn is_zero(number: &u8) -> bool {

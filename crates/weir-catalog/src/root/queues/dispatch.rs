@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::claims::{Key, Slot};
 use super::load::{Load, Loads, Share, Slow};
 use super::queue::{Match, Queue};
-use crate::{Condition, Slowness, TaskId, WorkerId};
+use crate::{Condition, Sighting, Slowness, TaskId, WorkerId};
 
 /// Below this pace, a worker gets fewer matches. Above it that gains little, and would fill the slots of the
 /// quickest machines before a heavy match has come.
@@ -130,13 +130,15 @@ fn choose(
         .filter(|(worker, load)| has_room(load) && failures(worker) == fewest);
     let rank = |(worker, load): &(&WorkerId, &Load)| {
         let is_far = !found.seen.near.contains(&node(worker));
-        let (heft, beside) = (u64::from(found.seen.heft), load.heft_beside(found.age));
-        let time =
-            if heft == 0 { 0 } else { ((heft + beside) << 16) / u64::from(load.pace.max(1)) };
-        let busy =
-            ((u64::from(load.held + load.parked) + beside) << 16) / u64::from(load.slots.max(1));
+        let (heft, beside) = (found.seen.heft, load.heft_beside(found.age));
+        let heavy = if heft >= Sighting::HEAVY { beside.heavy + u64::from(heft) } else { 0 };
+        let time = (heavy << 16) / u64::from(load.pace.max(1));
         let pace = load.pace.clamp(1, FAIR_PACE);
-        let busy = (busy * u64::from(FAIR_PACE) / u64::from(pace), Reverse(pace));
+        let part_of_slots = |count: u64| {
+            (count << 16) / u64::from(load.slots.max(1)) * u64::from(FAIR_PACE) / u64::from(pace)
+        };
+        let weight = if heft > 0 { part_of_slots(beside.all) } else { 0 };
+        let busy = (weight, part_of_slots((load.held + load.parked).into()), Reverse(pace));
         // It will be free again by the time that a directory fires, so a part goes where it is meant to.
         let is_meant = !is_far && found.seen.condition == Condition::Unfired;
         (load.held >= load.slots && !is_meant, slow.contains_key(&node(worker)), is_far, time, busy)

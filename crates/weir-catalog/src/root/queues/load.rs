@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::claims::{Key, Slot};
-use crate::{NodeId, Slowness, WorkerId};
+use crate::{NodeId, Sighting, Slowness, WorkerId};
 
 /// When its directory's first match came, and when it did itself. Lower is older.
 pub(super) type Age = (u64, u64);
@@ -20,10 +20,17 @@ pub(super) struct Load {
     pub parked: u32,
     /// Of those that hold slots.
     ages: BTreeSet<Age>,
-    /// Of those of them that are [heavy](crate::Sighting::heft).
-    hefts: BTreeMap<Age, u8>,
+    /// Of those that hold slots, by the age of their directory.
+    hefts: BTreeMap<u64, Hefts>,
     /// What each of its claims has added.
     counted: BTreeMap<Key, Share>,
+}
+
+/// Sums of [`Sighting::heft`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hefts {
+    pub all: u64,
+    pub heavy: u64,
 }
 
 /// A claim's slot, its age, whether it is stalled, and its heft.
@@ -41,8 +48,15 @@ impl Load {
     }
 
     /// The hefts that it holds of the directory of `age`. An earlier one's are about to end.
-    pub fn heft_beside(&self, (scan, _): Age) -> u64 {
-        self.hefts.range((scan, 0)..=(scan, u64::MAX)).map(|(_, &heft)| u64::from(heft)).sum()
+    pub fn heft_beside(&self, (scan, _): Age) -> Hefts {
+        self.hefts.get(&scan).copied().unwrap_or_default()
+    }
+
+    fn weigh(&mut self, (scan, _): Age, heft: u8, change: fn(u64, u64) -> u64) {
+        let Hefts { all, heavy } = self.hefts.remove(&scan).unwrap_or_default();
+        let heavy = if heft >= Sighting::HEAVY { change(heavy, heft.into()) } else { heavy };
+        let all = change(all, heft.into());
+        self.hefts.extend((all > 0).then_some((scan, Hefts { all, heavy })));
     }
 
     pub fn can_park(&self) -> bool {
@@ -63,18 +77,18 @@ impl Load {
             self.held += 1;
             self.stalled += u32::from(is_stalled);
             self.ages.insert(age);
-            self.hefts.extend((heft > 0).then_some((age, heft)));
+            self.weigh(age, heft, u64::saturating_add);
         } else {
             self.parked += 1;
         }
     }
 
-    pub fn subtract(&mut self, (slot, age, is_stalled, _): Share) {
+    pub fn subtract(&mut self, (slot, age, is_stalled, heft): Share) {
         if slot == Slot::Held {
             self.held -= 1;
             self.stalled -= u32::from(is_stalled);
             self.ages.remove(&age);
-            self.hefts.remove(&age);
+            self.weigh(age, heft, u64::saturating_sub);
         } else {
             self.parked -= 1;
         }

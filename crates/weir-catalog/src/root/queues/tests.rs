@@ -187,6 +187,21 @@ fn heavy(path: &str) -> Sighting {
     Sighting { heft: 6, ..sighting(path, 1, Condition::Ready) }
 }
 
+fn usual(paths: &[&str]) -> Report {
+    Report::Seen(paths.iter().map(|path| Sighting { heft: 1, ..heavy(path) }).collect())
+}
+
+/// Otherwise a worker that has many in one scan gets few in the next, and then many again.
+#[test]
+fn a_scans_streams_are_dealt_evenly_whatever_the_last_scan_still_holds() {
+    let mut bench = Bench::new();
+    let first = bench.worker(0, 8);
+    bench.report(usual(&["1/a", "1/b", "1/c", "1/d"]));
+    let second = bench.worker(1, 8);
+    bench.report(usual(&["2/a", "2/b", "2/c", "2/d"]));
+    assert_eq!([first, second].map(|worker| bench.offered(worker).len()), [6, 2]);
+}
+
 #[test]
 fn heavy_matches_go_to_the_quickest_machines_one_each_and_the_others_elsewhere() {
     let mut bench = Bench::new();
@@ -195,7 +210,7 @@ fn heavy_matches_go_to_the_quickest_machines_one_each_and_the_others_elsewhere()
         bench.tell(QueueOp::Pace(worker, pace)).unwrap();
     }
     bench.report(Report::Seen(vec![heavy("1/x"), heavy("1/y")]));
-    bench.see(Condition::Ready, &["1/a", "1/b", "1/c", "1/d"]);
+    bench.report(usual(&["1/a", "1/b", "1/c", "1/d"]));
     let offers = workers.map(|worker| bench.offered(worker).join(" "));
     assert_eq!(offers, ["1/b", "1/y", "1/a 1/c 1/d", "1/x"]);
     // The last scan is about to end, and its heavy matches are no reason to pass a quick machine over.
