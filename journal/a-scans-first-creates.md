@@ -19,7 +19,7 @@ So it was silent in just the call that it was made for. On a large cluster each 
 | An announcement sends for its name along with the task's first sync. So does the early look that serves programs without the library | One round trip, by reading the code |
 | A node that loses the race for `mkdir` syncs while it waits for the winner, and not afterwards | On 50 simulated nodes with a round trip of 3 ms, three scans' median `mkdir` and create fell from 42, 35 and 34 ms to 39, 30 and 28 |
 
-The last is safe because whatever a view shows after a sync was true at some moment of the call. [The table of bursts](where-bursts-stand.md) has the three together on real servers.
+The last is safe because whatever a view shows after a sync was true at some moment of the call. On 50 real servers the three together took the median from 70 to 76 ms down to 55 to 60, [in three nights each](where-bursts-stand.md).
 
 ## What is left
 
