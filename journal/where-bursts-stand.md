@@ -16,7 +16,7 @@ Three figures in a cell are three runs in turn on an idle virtual machine with 3
 | The same night's median image, s | 0.156, 0.165, 0.159 | 0.168, 0.159, 0.146 | | The same |
 | Its median `mkdir` and create, ms | 70, 76, 71 | 60, 59, 55 | | The same |
 | The leaders' time for a commit, µs | 28.7, 27.6, 22.2 | 20.2, 21.3, 21.8 | | `weir-measure burst --nodes 500 --scans 1 --message-us 20` |
-| Five nodes on eight cores, 1,600 chunks of 100 KB: firing; image; CPU a chunk, ms | (500 to 630; 620 to 830; 10) | TO TIME | 150; 250; 3.5 | `weir-telescope` under `weir run`, three scans |
+| Five nodes on eight cores, 1,600 chunks of 100 KB: firing; image; CPU a chunk, ms | (860 to 983; 1,104 to 1,299; 9.5) | TO TIME | 150; 250; 3.5 | `weir-telescope` under `weir run`, three scans with no gap between them. The goal was set with gaps of 3 s, where 0.11.0 took 500 to 630; 620 to 830; 10, but that option has gone |
 | Catalog CPU a chunk on 200 servers, times that on five | (11) | Not measured | 2 | In the simulator, a node's traffic grows by under half from 40 nodes to 160, which a test demands |
 | 2,000 simulated nodes, 6,400 chunks: the last listing, s | (4.6 to 7.9) 1.4 and 2.7 | **1.25 and 1.10** | 0.25 | `weir-measure burst --nodes 2000 --scans 2 --message-us 60 --core-percent 150`, side by side on a very busy machine |
 | 500 simulated nodes, the same, four scans | 0.22 to 0.28 | **0.19 to 0.23** | 0.15 | Likewise. On 260 it was 0.15 to 0.29, and is 0.20 to 0.23, so these gains are near the noise |
