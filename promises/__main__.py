@@ -22,6 +22,7 @@ from promises.double_faults import DOUBLE_KINDS, DoubleFaults
 from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
+from promises.load.crashes import Rows
 from promises.load.declared import Awaited, Log, Mirror, Sealed, Until
 from promises.load.filling import Filled
 from promises.load.freeing import Evidence, Harvest
@@ -41,7 +42,7 @@ from promises.load.sharing import Ledger, Registers, Swap
 from promises.load.short import Straggler
 from promises.load.steps import Scan, Steps
 from promises.load.stopping import Astray, Helper, Patient, Stopped
-from promises.load.stores import Sets
+from promises.load.stores import Sets, Undeclared
 from promises.load.wide import Wide
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
@@ -110,6 +111,8 @@ SCENARIOS: list[type[Round]] = [
     Sets,
     Sets,
     Log,
+    Rows,
+    Undeclared,
 ]
 
 

@@ -229,11 +229,13 @@ static int drain(int fd, FILE *stream) {
     return error;
 }
 
+/* With fopen=1, the program never learns its stream's descriptor. */
 static int do_get(void) {
-    int fd = CALL(open(path("path"), O_RDONLY));
+    FILE *stream = 0;
+    int fd = number("fopen") ? CALL((stream = fopen(path("path"), "r")) ? 0 : -1) : CALL(open(path("path"), O_RDONLY));
     if (fd < 0) return errno;
     rest(number("hold"));
-    FILE *stream = *text("how") == 's' ? fdopen(fd, "r") : 0;
+    if (!stream && *text("how") == 's') stream = fdopen(fd, "r");
     int error = drain(fd, stream);
     say(",\"close_err\":%d", (stream ? fclose(stream) : close(fd)) ? errno : 0);
     return error;

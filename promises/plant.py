@@ -10,11 +10,12 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from promises import case_lies, lies, loss_lies, moving_lies, operating_lies, pipeline_lies, whole_lies
+from promises import case_lies, crash_lies, lies, loss_lies, moving_lies, operating_lies, pipeline_lies, whole_lies
 from promises.judge.checker import Checker
 from promises.record import NEVER, Json
 
 LIES = lies.LIES | case_lies.LIES | pipeline_lies.LIES | operating_lies.LIES | loss_lies.LIES | moving_lies.LIES | whole_lies.LIES
+LIES |= crash_lies.LIES
 CALM_SECONDS = 60  # Before the first fault.
 CORES = 4
 

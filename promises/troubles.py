@@ -11,6 +11,7 @@ from collections.abc import Callable
 from promises.cluster import Node, covered
 from promises.faults import Faults
 from promises.load.attempts import SILENCE, Fence
+from promises.load.crashes import Heir, Owed, Rows
 from promises.load.filling import Filled
 from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
@@ -169,6 +170,44 @@ class Troubles(Faults):
         self.cluster.start(node)
         self.episode["lifted"] = now()
         case.end(other)
+
+    def as_clean_tasks_exit(self, strike: Callable[[Node], object]) -> None:
+        node, other = self.choose(2)
+        at = now() + 4
+        exits = [at - 0.004 * 1.5**index for index in range(14)]  # From 4 ms to 0.8 s before, however fast commits are.
+        cases = [self.world.thread(Rows(self.world, f"rows/{t}").stage, node, other, t) for t in exits]
+        time.sleep(max(0, at - now()))
+        self.episode.update(t0=now(), struck=now())
+        self.hurt([node], told=TOLD_OF_SILENCE)
+        strike(node)
+        self.episode["lifted"] = now()
+        for case in cases:
+            case.join()
+
+    def fault_kill_as_clean_tasks_exit(self) -> None:
+        self.as_clean_tasks_exit(self.crash)
+
+    def fault_pause_as_clean_tasks_exit(self) -> None:
+        self.as_clean_tasks_exit(lambda node: self.freeze(node, 13, 15))
+
+    def fault_freeing_then_kill_all(self) -> None:
+        ways = ["its reader", "a second reader", "a later step"] * 4
+        cases = [Heir(self.world, f"heir/{now()}/{index}") for index in range(len(ways))]
+        for thread in [self.world.thread(case.begin, way) for case, way in zip(cases, ways)]:
+            thread.join()
+        self.episode["t0"] = now()
+        self.fault_kill_all()
+        for case in cases:
+            case.end()
+
+    def fault_unsaved_stores_then_kill_all(self) -> None:
+        cases = [Owed(self.world, f"owed/{now()}/{index}") for index in range(3)]
+        with covered(self.world.saved):
+            for case in cases:
+                case.begin()
+            self.fault_kill_all()
+        for case in cases:
+            case.end()
 
     def fault_kill_with_open_files(self) -> None:
         node, other = self.choose(2)

@@ -4,6 +4,7 @@ from promises.judge.attempts import Attempts
 from promises.judge.changes import Changes
 from promises.judge.commands import Commands
 from promises.judge.copies import Copies
+from promises.judge.crashes import Crashes
 from promises.judge.declared import Declared
 from promises.judge.endings import Endings
 from promises.judge.filling import Filling
@@ -27,7 +28,7 @@ from promises.judge.wide import Wide
 
 class Checker(
     Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Moving, Short, Overflow, Stopping, Wide, Copies,
-    Filling, Freeing, Order, Parts, Ranks, Restarts, Stores,
+    Filling, Freeing, Order, Parts, Ranks, Restarts, Stores, Crashes,
 ):
     def judge(self) -> Verdict:
         for task in self.tasks:

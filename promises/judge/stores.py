@@ -1,6 +1,6 @@
-"""The rule for the case of load/stores.py."""
+"""The rules for the cases of load/stores.py."""
 
-from errno import EIO, ESTALE
+from errno import EIO, EPERM, ESTALE
 
 from promises.judge.cases import Cases, Story, exited_0, gets, holds, outcome
 from promises.load.stores import KEPT
@@ -11,10 +11,12 @@ class Stores(Cases):
     def case_sets(self, story: Story) -> None:
         writers = story.all("writer")
         self.works("sets", story, "restore", "restored", "after", "saved")
+        if not any(fault["victims"] for each in story.all("salvage") for fault in self.during(each["t0"], each["t1"])):
+            self.works("sets", story, "salvage")  # The record does not say which node it asks, so any node's loss excuses its error.
         for writer in writers if story.calm else []:
             fair = writer["rc"] == 0 or writer["ops"][-1].get("status") != 0
             self.claim("sets", fair, story, f"task {writer['id']}, the only writer of the store, got {writer['rc']}: {writer['stderr']!r}")
-        for task in story.all("viewer", "restored", "after", "copy"):
+        for task in story.all("viewer", "restored", "after", "copy", "salvaged"):
             self.one_version(story, task, writers)
         for task in story.all("viewer") if story.calm else []:
             for read in (each for each in gets(task) if each["err"]):
@@ -25,6 +27,18 @@ class Stores(Cases):
                 self.claim("sets", fair, story, f"{read['path']} gave task {task['id']} {outcome(read)}")
         for read in (read for task in story.all("copy") for read in gets(task)):
             self.claim("sets", read["err"] == 0, story, f"after weir wait --saved, the copy of {read['path']} gave {outcome(read)}")
+        for read in (read for task in story.all("salvaged") for read in gets(task)):
+            self.claim("sets", read["err"] == 0, story, f"weir salvage gave 0, and its copy of {read['path']} gave {outcome(read)}")
+
+    def case_undeclared(self, story: Story) -> None:
+        way, path = story.facts["way"], story.facts["path"]
+        for call in story.reads("maker"):
+            fair = call["err"] == EPERM or call["err"] and not story.calm
+            self.claim("folders", fair, story, f"a {way} for {path} gave {outcome(call) if call['err'] else 0}")
+        for look in story.reads("after"):
+            self.claim("folders", look["err"], story, f"{path} exists after a {way}")
+        for read in self.sound_reads(story, "after"):
+            self.claim("folders", holds(read, story.facts["write"]), story, f"after a refused {way}, {read['path']} gave {outcome(read)}")
 
     def one_version(self, story: Story, task: Json, writers: list[Json]) -> None:
         """Each read is of a writer that had exited 0, and that no success had replaced before the reader began."""

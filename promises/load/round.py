@@ -219,7 +219,7 @@ class Round:
         return [op("timer", us=self.rng.choice([2000, 10000, 50000]), restart=int("s" in ways or "f" in ways or self.rng.random() < 0.5))]
 
     def threads(self, *ways: str) -> list[Json]:
-        """Half of the programs that use stdio start a thread, so that their streams may be lent large buffers."""
+        """Half of the programs that use stdio start a thread, so that their streams may be lent rings."""
         return [op("thread")] if "s" in ways and self.rng.random() < 0.5 else []
 
     def get(self, path: str, size: int = MIB, ways: str = "rrpvs", **keys: Any) -> Json:
@@ -227,6 +227,7 @@ class Round:
 
     def reader(self, gets: list[Json]) -> list[Json]:
         ways = [each.get("how", "") for each in gets]
+        gets = [{**each, "fopen": int(self.rng.random() < 0.5)} if way == "s" else each for each, way in zip(gets, ways)]
         return [*self.threads(*ways), *self.timer(*ways), *gets, EXIT]
 
     def writer(
@@ -301,6 +302,7 @@ class Round:
         gen, out = next(self.world.ids), self.rng.choice("wwpvs")
         read = op("read", slot=1, source=source, how=self.rng.choice("rrpv"), chunk=self.chunk(6 * MIB), id=gen, to=0, out=out)
         ops = [*self.timer(out), op("open", slot=1, path=source, flags="r"), op("open", path=target, flags="wct"), read, op("close"), EXIT]
+        ops = [op("thread")] * (self.rng.random() < 0.5) + ops  # Only `cal` declares `raw_closes`, and so keeps its rings.
         met = len(ops) - (1 if rule == "exit" else 2)
         start = len(ops) - 4
         if doomed := self.rng.random() < 0.1:

@@ -69,6 +69,8 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "case/*/*.out", '"exit"', 'writer = "skimmer"')
     text += rule("files", "case/*/*.grain", '"close"', 'readers = ["miller"]\nkeep = "until-read"')
     text += rule("files", "case/*/*.flour", '"exit"', 'writer = "miller"')
+    text += rule("files", "case/*/*.ore", '"close"', 'readers = ["smelter", "skimmer"]\nkeep = "until-read"')
+    text += rule("files", "case/*/*.metal", '"exit"', 'writer = "smelter"')
     text += rule("files", "case/*/*.sealed", '"exit"', 'writer = "sealer"\nreaders = ["mapper"]\nread_only = true')
     text += rule("files", "case/*/*.awaited", '"close"', 'readers = ["limited"]')
     text += rule("files", "case/*/new/*.exit", '"exit"')
@@ -95,11 +97,12 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "case/*/*.log", '"exit"', 'readers = ["viewer"]\ndiagnostic = true')
     text += rule("directories", "sets/*/*.ms", '"maker"', f'writer = "setter"\nreaders = ["viewer"]\nstore = true\n{save}')
     text += f"[steps.parter]\nattempts = {ATTEMPTS}\n\n"
-    text += "".join(f'[steps.{name}]\nretry = "clean"\n\n' for name in ("setter", "flagger"))
+    text += "".join(f'[steps.{name}]\nretry = "clean"\n\n' for name in ("setter", "flagger", "tallier"))
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += '[steps.drifter]\nattempts = 2\nretry = "clean"\n\n'
     text += f'[steps.limited]\ntime_limit = "{TIME_LIMIT}s"\n\n'
+    text += "[steps.cal]\nraw_closes = false\n\n"
     text += "[steps.skimmer]\nsink = true\n\n"
     text += '[steps.swap]\nretry = "clean"\n\n'
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)

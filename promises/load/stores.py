@@ -1,5 +1,8 @@
-"""The case of `store = true`. judge/stores.py has its rule."""
+"""The cases of `store = true`, and of folders that lack it. judge/stores.py has their rules."""
 
+import os
+import shutil
+import tempfile
 import time
 
 from promises.load.case import Case
@@ -14,7 +17,7 @@ KEPT = "sub/kept"  # Only the maker writes this.
 class Sets(Case):
     """A store is made and twice changed, by tasks that may fail first, while listed readers read all of it again and again.
 
-    A failed change is undone by its clean retry, or by `weir salvage --restore`. Last, the saved copy is read.
+    After a failed change it is salvaged. That change is undone by its clean retry, or by `weir salvage --restore`. Last, the saved copy is read.
     """
 
     def folder(self) -> str:
@@ -34,11 +37,20 @@ class Sets(Case):
     def version(self, step: str, name: str) -> bool:
         if self.rng.random() < 0.5:
             self.change(step, name, self.doom())
+            if step == "flagger":
+                self.copy_out()
             if step == "flagger" and self.rng.random() < 0.5 and succeeded(self.order("restore", "salvage", "--restore", self.store)):
                 self.view("restored")
         if made := self.retry(lambda: succeeded(self.change(step, name, EXIT))):
             self.view("after")
         return made
+
+    def copy_out(self) -> None:
+        folder = tempfile.mkdtemp(dir=self.world.folder)
+        os.makedirs(f"{folder}/{self.top}")
+        if succeeded(self.order("salvage", "salvage", self.store, f"{folder}/{self.store}")):
+            self.act("salvaged", [*self.reads(soft=1), EXIT], local=folder)
+        shutil.rmtree(folder)
 
     def change(self, step: str, name: str, ending: Json) -> Json:
         version, makes = next(self.world.ids), step == "setter"
@@ -60,3 +72,22 @@ class Sets(Case):
         while not self.done and not self.over:
             self.view("viewer", self.rng.choice([0, 100, 600]))
             time.sleep(0.15)
+
+
+class Undeclared(Case):
+    """A folder is made or moved, alone or in its parent, to where a file rule with readers or `save_to` matches."""
+
+    def story(self) -> Json | None:
+        draft, way = f"{self.top}/draft", self.rng.choice(["mkdir", "rename", "rename of its parent"])
+        parent, name = self.rng.choice([(f"{self.top}u", "a.stream"), (f"made/{self.number}", "a")])
+        path, member, node = f"{parent}/{name}", f"{draft}/{name}/f", self.node()
+        if not self.make(f"{draft}/{name}", os.path.dirname(parent) if "parent" in way else parent) or not (write := self.commit(member)):
+            self.remove(parent)
+            return None
+        call = {"mkdir": op("claim", path=path), "rename": op("rename", path=f"{draft}/{name}", to=path)}
+        local = node.mount if self.rng.random() < 0.3 else None
+        self.act("maker", [call.get(way, op("rename", path=draft, to=parent)), EXIT], node, local=local)
+        self.act("after", [op("stat", path=path, soft=1), self.get(member, soft=1), EXIT], step="witness")
+        self.remove(parent)
+        time.sleep(0.5)
+        return {"way": way, "path": path, "write": write}
