@@ -122,6 +122,17 @@ for at in offsets: move(at)"
 }
 
 #[test]
+fn a_file_that_gets_the_number_of_a_stream_after_a_raw_close_gets_its_own_bytes() {
+    let cluster = undeclared();
+    std::fs::write(cluster.scratch().join("swept.c"), include_str!("swept.c")).unwrap();
+    cluster.shell(0, "cc -O1 -pthread $SCRATCH/swept.c -o $SCRATCH/swept").succeeds();
+    for call in ["pwrite", "write"] {
+        let said = cluster.task(0, "w", &format!("$SCRATCH/swept {call} {call}.dat $SCRATCH/b"));
+        assert_eq!(said.succeeds(), "first second\n".repeat(8), "{call}");
+    }
+}
+
+#[test]
 fn a_kill_beside_threads_that_write_fails_their_files() {
     let cluster = cluster();
     cluster.task(0, "w", &turns(&cluster)("die", 0, ".")).fails();
