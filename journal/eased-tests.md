@@ -156,6 +156,13 @@ The feature [has gone](rings-beside-threads.md), and `preload buffers` is now `p
 | `a_follower_does_not_wait…` and `a_buffer_does_not_count…` | For a while they did not ask whether anything was lent. **Restored:** each demands that its reader has had a ring, and the follower again finds its bytes waiting on its node |
 | The tests of rings beside threads in `preload`, `calls library` and `handles` | Their steps now say `raw_closes = false`, without which most of their calls would [use no ring](rings-beside-threads.md#raw-system-calls). Programs, seeds and assertions are as they were |
 
+## The declared steps and a filled file's test, read independently
+
+| Test | Verdict |
+|---|---|
+| Those whose steps say `raw_closes = false` | As strict. The key keeps them on the rings that they were written for, and no program, seed or assertion was eased. With the key reversed in the shared rules, all of `preload`, `calls library`, `handles appends` and `handles sizes` passed once, so it hides no failure of the default. That also shows that, of those with threads, only the seeded calls on one descriptor would notice if the key lent no ring |
+| `keeping loops::nor_of_one_that_fails_after_it_has_filled`, which replaces the marked `open commits::a_file_that_fills_under_a_task…` | It has the same workload, demands the right answer where the old test recorded the wrong one, and adds the task's success and the input's bytes. It fails with its fix taken out. Where the old test watched the input for 60 s, it waits for a later input's freeing on another node, so a wrong freeing that is slower than that could pass |
+
 ## The earlier rows, revisited
 
 Each row above "Release 0.12.0" that says that a test is less strict, narrower or covers less was looked at again, by a developer who had written none of them.
