@@ -67,7 +67,7 @@ No system call both names a file and moves its offset, except `read` and `write`
 | **The step declares `raw_closes = false`** | Kept, for Python and plain calls |
 
 **Private descriptors.** `fopen` makes one, and `fileno` ends that, once the turn that is under way is over. libstdc++ calls `fileno` before each of its own calls, and is told apart by the caller's address. A copy of it that is linked statically is not, and gets the mount.
-Python gives its numbers out with no call that the library could see. A program that digs the number out of the `FILE`, or out of `/proc`, and then replaces it by a raw call, is still not seen.
+Python gives its numbers out with no call that the library could see. A program that digs the number out of the `FILE`, or out of `/proc`, and then replaces it by a raw call, is still not seen. One that reads or writes by that number [is](bugs/swept-streams-number-keeps-its-ring.md).
 A private descriptor needs no look at its mark, so its call makes three system calls where it made four.
 
 **`pread` and `pwrite`** move no offset, so one look makes them exact. In a step with no declaration that look is `name_to_handle_at`, which gives the FUSE inode, and `F_GETFL`. On a loaded VM they took 836 and about 220 ns, where the mark alone took 221.

@@ -643,6 +643,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [drain-waits-for-ever-for-a-closed-file](drain-waits-for-ever-for-a-closed-file.md) | A drain waits for ever for a closed file |  |
 | [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
 | [duplicate-inherits-a-closing-ring](duplicate-inherits-a-closing-ring.md) | A `pwrite` through a duplicate went to another thread's file |  |
+| [swept-streams-number-keeps-its-ring](swept-streams-number-keeps-its-ring.md) | A file that got a stream's number wrote into the stream's file |  |
 | [ring-outlives-an-unheard-close](ring-outlives-an-unheard-close.md) | A reader got the bytes of the last file that it had closed |  |
 | [exec-beside-a-write-holds-up-readers](exec-beside-a-write-holds-up-readers.md) | After an `exec` beside a writing thread, reads of its file hung |  |
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |

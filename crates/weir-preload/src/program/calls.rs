@@ -10,7 +10,7 @@ use super::kernel::{self, AT_FDCWD, Part};
 use super::maps::{PRIVATE, SHARED, map_sealed};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
-use super::private::{replace, replace_any};
+use super::private::{note_use, replace, replace_any};
 use super::sending::{self, Message};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
@@ -25,6 +25,7 @@ macro_rules! transfers {
         ) -> isize {
             let (stream, offset) = (Stream { fd, writes: $writes }, None $(.or(Some($offset)))?);
             let parts = &[Part { start, len }];
+            note_use(fd);
             // SAFETY: passed on to the caller.
             unsafe {
                 Transfer { stream, parts, offset }
@@ -44,6 +45,7 @@ macro_rules! vectors {
         pub unsafe extern "C" fn $name(fd: c_int, first: *const Part, count: c_int) -> isize {
             let stream = Stream { fd, writes: $writes };
             let parts = core::ptr::slice_from_raw_parts(first, count as usize);
+            note_use(fd);
             // SAFETY: passed on to the caller.
             unsafe {
                 Transfer { stream, parts, offset: None }.run(|| original::$name(fd, first, count))
@@ -79,6 +81,7 @@ flagged_writes!(pwritev2 pwritev64v2);
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn __read_chk(fd: c_int, buffer: *mut u8, len: usize, room: usize) -> isize {
     let (stream, parts) = (Stream { fd, writes: false }, &[Part { start: buffer, len }]);
+    note_use(fd);
     // SAFETY: passed on to the caller.
     unsafe {
         let theirs = || original::read_checked(fd, buffer, len, room);
@@ -90,6 +93,7 @@ macro_rules! seeks {
     ($($name:ident)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(fd: c_int, offset: i64, whence: c_int) -> i64 {
+            note_use(fd);
             // SAFETY: the call takes no pointer.
             sizes::seek(fd, || unsafe { original::$name(fd, offset, whence) })
         }

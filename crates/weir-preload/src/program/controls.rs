@@ -2,7 +2,7 @@
 
 use core::ffi::c_int;
 
-use super::{is_mounts, kernel, slots};
+use super::{is_mounts, kernel, private, slots};
 use crate::sys;
 
 const FIONREAD: u32 = 0x541b;
@@ -42,6 +42,7 @@ pub unsafe fn run(
     ask_kernel: impl FnOnce() -> c_int,
 ) -> c_int {
     let is_held = || {
+        private::note_use(fd);
         slots::with_ring(fd, |ring, cursor| {
             // SAFETY: passed on to the caller.
             let terms = unsafe { (argument as *const Request).as_ref() }.and_then(|it| it.terms());

@@ -90,7 +90,7 @@ macro_rules! streams {
             unsafe {
                 let stream = open_stream(path, mode, || original::$name(path, mode));
                 if stream != 0 {
-                    private::adopt(original::fileno(stream));
+                    private::adopt(original::fileno(stream), stream as usize);
                 }
                 stream
             }

@@ -1,7 +1,8 @@
 //! Descriptors that `fopen` has made, and whose numbers the program has not been told.
 //!
 //! No thread can replace one by a raw system call, so a [claim](super::claims) on it is exact beside threads.
-//! C++'s file streams ask for the number before each call, and keep it to themselves.
+//! C++'s file streams ask for the number before each call, and keep it to themselves. Any other call that names it
+//! shows that the program has it after all: a raw `close` of every number may have freed it for another file.
 
 #![allow(clippy::missing_safety_doc)]
 
@@ -17,6 +18,18 @@ use crate::sys;
 /// Which stream has each descriptor, counting from 1, or 0. A descriptor with a higher number is never private.
 static STREAMS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 static LAST_STREAM: AtomicU64 = AtomicU64::new(0);
+
+/// Who may use a private descriptor.
+#[repr(align(64))]
+struct Users {
+    /// The address of its `FILE`.
+    file: AtomicUsize,
+    /// The thread in which libstdc++ has just asked for its number, or 0.
+    asker: AtomicUsize,
+}
+
+// SAFETY: zeros are valid for atomics.
+static USERS: [Users; STREAMS.len()] = unsafe { core::mem::zeroed() };
 
 /// The functions by which libstdc++ reads, writes and seeks. Each asks within [`ASKS_WITHIN`] bytes of its start.
 const KEEPERS: [&CStr; 4] = [
@@ -41,7 +54,8 @@ pub fn stream(fd: c_int) -> Option<u64> {
 }
 
 /// For a stream that `fopen` is about to return. Every program knows the standard numbers.
-pub fn adopt(fd: c_int) {
+pub fn adopt(fd: c_int, file: usize) {
+    USERS.get(fd as usize).inspect(|it| it.file.store(file, Relaxed));
     let stream = LAST_STREAM.fetch_add(1, Relaxed) + 1;
     STREAMS.get(fd as usize).filter(|_| fd > 2).inspect(|it| it.store(stream, SeqCst));
 }
@@ -65,10 +79,30 @@ pub fn forget(fd: c_int) {
     }
 }
 
+/// Comes first in a call that is given the number, and uses its ring or moves its offset.
+pub fn note_use(fd: c_int) {
+    if users(fd).is_some_and(|it| it.asker.swap(0, Relaxed) != sys::this_thread()) {
+        forget(fd);
+    }
+}
+
+/// The same for a call by a stream, which `fdopen` may have made.
+pub fn note_use_by(fd: c_int, file: usize) {
+    if users(fd).is_some_and(|it| it.file.load(Relaxed) != file) {
+        forget(fd);
+    }
+}
+
+fn users(fd: c_int) -> Option<&'static Users> {
+    stream(fd).and(USERS.get(fd as usize))
+}
+
 unsafe extern "C" fn tell(stream: isize, caller: usize) -> c_int {
     // SAFETY: passed on to the caller.
     let fd = unsafe { original::fileno(stream) };
-    if !KEEPERS_AT.iter().any(|at| caller.wrapping_sub(at.load(Relaxed)) < ASKS_WITHIN) {
+    if KEEPERS_AT.iter().any(|at| caller.wrapping_sub(at.load(Relaxed)) < ASKS_WITHIN) {
+        users(fd).inspect(|it| it.asker.store(sys::this_thread(), Relaxed));
+    } else {
         forget(fd);
     }
     fd

@@ -9,9 +9,9 @@ use core::sync::atomic::AtomicPtr;
 
 use super::kernel::{self, Part};
 use super::originals::original::{file_close, file_read, file_seek, file_write};
-use super::sizes;
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
+use super::{private, sizes};
 use crate::sys;
 
 /// The entries of `_IO_file_jumps`.
@@ -64,6 +64,7 @@ unsafe fn transfer(
     // SAFETY: passed on to the caller.
     unsafe {
         let stream = Stream { fd: (*file).fd, writes };
+        private::note_use_by(stream.fd, file as usize);
         match (*file).more_flags & NO_CANCELLING {
             0 => Transfer { stream, parts: &[part], offset: None }.run(theirs),
             _ => theirs(),

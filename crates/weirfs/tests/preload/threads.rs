@@ -126,7 +126,7 @@ fn a_file_that_gets_the_number_of_a_stream_after_a_raw_close_gets_its_own_bytes(
     let cluster = undeclared();
     std::fs::write(cluster.scratch().join("swept.c"), include_str!("swept.c")).unwrap();
     cluster.shell(0, "cc -O1 -pthread $SCRATCH/swept.c -o $SCRATCH/swept").succeeds();
-    for call in ["pwrite", "write"] {
+    for call in ["pwrite", "write", "dprintf"] {
         let said = cluster.task(0, "w", &format!("$SCRATCH/swept {call} {call}.dat $SCRATCH/b"));
         assert_eq!(said.succeeds(), "first second\n".repeat(8), "{call}");
     }
