@@ -90,7 +90,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [saved-copy-misses-mode-and-time](saved-copy-misses-mode-and-time.md) | A copy missed a later mode or time |  |
 | [saved-folder-mixes-two-versions](saved-folder-mixes-two-versions.md) | A store that was changed in place kept its deleted chunks |  |
 | [saving-deletes-saved-mark](saving-deletes-saved-mark.md) | Saving `x` deleted a saved `x.weir-cut-short` |  |
-| [second-night-drops-unsaved-folder](second-night-drops-unsaved-folder.md) | A second night dropped the first's unsaved files |  |
+| [second-night-drops-unsaved-folder](second-night-drops-unsaved-folder.md) **(open)** | A second night dropped the first's unsaved files |  |
 | [wait-saved-for-unsaved-name](wait-saved-for-unsaved-name.md) | `wait --saved` gave 0 for a file that no rule saves |  |
 | [wait-saved-misses-renamed-file](wait-saved-misses-renamed-file.md) | `wait --saved` missed a file that changed shards |  |
 | [wait-saved-takes-last-weeks-copy](wait-saved-takes-last-weeks-copy.md) | `wait --saved` took last week's copy for tonight's |  |
@@ -922,6 +922,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
+| [store-of-another-step-is-discarded](store-of-another-step-is-discarded.md) | A discard deleted a store that only another step had filled |  |
 | [scans-that-fit-can-gridlock](scans-that-fit-can-gridlock.md) **(open)** | Scans that fit can still gridlock |  |
 | [part-frees-another-parts-members](part-frees-another-parts-members.md) | A part freed the members of another |  |
 | [head-commits-before-its-ranks](head-commits-before-its-ranks.md) | A task's own files committed before those of its ranks |  |

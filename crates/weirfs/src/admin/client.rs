@@ -140,6 +140,17 @@ impl Client {
         node: NodeId,
         top: &Name,
         is_deep: bool,
+        visit: impl FnMut(Name, &Listed),
+    ) -> Result<()> {
+        self.walk_where(node, top, |_| is_deep, visit).await
+    }
+
+    /// The same, but it goes into the directories below `top` that `enters` chooses.
+    pub async fn walk_where(
+        &self,
+        node: NodeId,
+        top: &Name,
+        enters: impl Fn(&Name) -> bool,
         mut visit: impl FnMut(Name, &Listed),
     ) -> Result<()> {
         let mut dirs = Vec::new();
@@ -160,7 +171,7 @@ impl Client {
             let Some((dir, entries)) = listings.next().await.transpose()? else { return Ok(()) };
             for listed in entries {
                 let path = dir.join(&listed.name);
-                if is_deep && matches!(listed.entry.kind, Kind::Dir(_)) {
+                if matches!(listed.entry.kind, Kind::Dir(_)) && enters(&path) {
                     dirs.push(path.clone());
                 }
                 visit(path, &listed);

@@ -175,10 +175,8 @@ fn a_folder_is_not_mixed_with_its_last_version_however_early_its_files_commit() 
         }
         for folder in ["closed/first", "closed/last", "closed/renamed", "out/copied", "out/moved"] {
             assert_eq!(saved(&cluster, folder), ["c/", "c/7: 2", "meta: 2"], "in {folder}");
-            if !has_outage {
-                let aside = saved(&cluster, &format!(".weir-replaced/{folder}")).join("\n");
-                assert_says(&aside, &["/c/0: 1", "/d/0: 1"]);
-            }
+            let aside = saved(&cluster, &format!(".weir-replaced/{folder}")).join("\n");
+            assert_says(&aside, &["/c/0: 1", "/d/0: 1"]);
         }
     }
 }

@@ -30,7 +30,7 @@ fn a_rule_that_matches_a_folder_saves_what_is_in_it() {
 }
 
 #[test]
-fn a_version_that_is_replaced_before_it_is_saved_leaves_nothing_in_the_next_ones_copy() {
+fn a_version_that_is_replaced_before_it_is_saved_is_set_aside_whole() {
     let cluster = with_stores("out/*");
     begin_outage(&cluster);
     for night in [1, 2] {
@@ -40,6 +40,7 @@ fn a_version_that_is_replaced_before_it_is_saved_leaves_nothing_in_the_next_ones
     }
     end_outage(&cluster);
     assert_eq!(saved(&cluster, "out/x"), ["a: 2", "b: 2", "only2: 2"]);
+    assert_eq!(set_aside(&cluster, "out/x"), ["a: 1", "b: 1", "only1: 1"]);
 }
 
 #[test]

@@ -106,6 +106,20 @@ fn of_two_that_have_had_one_path_the_later_is_saved() {
 }
 
 #[test]
+fn a_discard_spares_one_that_only_another_step_than_its_writer_has_filled() {
+    let cluster = start(SAVED);
+    cluster.task(0, "other", &line("one", &format!("{BEGIN}; {FINISH}"))).succeeds();
+    cluster.shell(0, "mkdir raw/0.ms").succeeds();
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), &["raw/a.ms is to be saved"]);
+
+    cluster.weir(&["up"]).succeeds();
+    cluster.weir(&["accept", "raw/a.ms"]).succeeds();
+    saved(&cluster, "raw/a.ms").succeeds();
+    assert_eq!(copy(&cluster), whole("one"));
+    cluster.weir(&["down", "--discard"]).succeeds();
+}
+
+#[test]
 fn a_large_one_is_saved_before_it_is_freed() {
     let keep = "keep = 'until-read'\n[steps.r]\nsink = true\n[steps.flag]\nsink = true";
     let cluster = start(&format!("{SAVED}{keep}"));

@@ -27,7 +27,7 @@ impl Round<'_> {
         let mut due = Vec::from_iter(due);
         // Those that go on failing keep no other from its turn.
         due.sort_by_key(|all| self.saver.failed_stores.get(&all[0].path).copied());
-        let copies = due.into_iter().take(MOST_STORES).map(|all| self.copy_latest(all));
+        let copies = due.into_iter().take(MOST_STORES).map(|all| self.copy_in_turn(all));
         let copies = Vec::from_iter(copies);
         let copies: Vec<_> = stream::iter(copies).buffer_unordered(STORES_AT_ONCE).collect().await;
         for (store, copied) in copies {
@@ -44,25 +44,35 @@ impl Round<'_> {
         }
     }
 
-    /// Copies the last of `all` that were at one path. False if that has been overtaken meanwhile.
-    async fn copy_latest(&self, mut all: Vec<OwedStore>) -> (OwedStore, io::Result<bool>) {
+    /// Copies `all` that were at one path in their order, so that each sets the one before it aside. False if the
+    /// last has been overtaken meanwhile.
+    async fn copy_in_turn(&self, mut all: Vec<OwedStore>) -> (OwedStore, io::Result<bool>) {
         let store = all.pop().expect("each path has a store");
         let copied = async {
             for earlier in all {
+                self.copy_store(&earlier).await?;
+                let target = self.target.clone();
+                self.saver.node.on_target(&self.saver.save_to, move || target.sync()).await?;
+                // Before the next takes its place, or another round would copy it over that one.
                 self.saver.tell_saved(earlier).await?;
             }
-            let (node, OwedStore { top, version, .. }) = (&self.saver.node, &store);
-            let pages = node.list_version(*top, *version).await.map_err(io::Error::other)?;
-            let Some(pages) = pages else { return Ok(false) };
-            let parts = self.draft_parts(&store, pages).await;
-            let is_kept = node.has_version(*top, *version).await.map_err(io::Error::other)?;
-            let Some(parts) = is_kept.then_some(parts).transpose()? else { return Ok(false) };
-            let (target, store) = (self.target.clone(), store.clone());
-            let install = move || target.install_store(&store, parts).map(|()| true);
-            self.saver.node.on_target(&self.saver.save_to, install).await
+            self.copy_store(&store).await
         };
         let copied = copied.await;
         (store, copied)
+    }
+
+    /// False if its shard no longer has that version.
+    async fn copy_store(&self, store: &OwedStore) -> io::Result<bool> {
+        let (node, OwedStore { top, version, .. }) = (&self.saver.node, store);
+        let pages = node.list_version(*top, *version).await.map_err(io::Error::other)?;
+        let Some(pages) = pages else { return Ok(false) };
+        let parts = self.draft_parts(store, pages).await;
+        let is_kept = node.has_version(*top, *version).await.map_err(io::Error::other)?;
+        let Some(parts) = is_kept.then_some(parts).transpose()? else { return Ok(false) };
+        let (target, store) = (self.target.clone(), store.clone());
+        let install = move || target.install_store(&store, parts).map(|()| true);
+        self.saver.node.on_target(&self.saver.save_to, install).await
     }
 
     /// Gives the names of the copy by their paths from its top, parents first.

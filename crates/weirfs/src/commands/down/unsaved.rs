@@ -124,7 +124,8 @@ async fn check_copies(client: &Client, survey: &Survey) -> Option<&'static str> 
     };
     let checks = async {
         client.confirm_saved(node.id).await?;
-        refuse_growing(client, node.id, survey).await
+        refuse_growing(client, node.id, survey).await?;
+        refuse_unclaimed(client, node.id, survey).await
     };
     match timeout(CHECK_LIMIT, checks).await {
         Ok(Ok(())) => None,
@@ -161,6 +162,33 @@ async fn refuse_growing(client: &Client, node: NodeId, survey: &Survey) -> Resul
             None => Some(true),
         };
         ensure!(has_succeeded != Some(true), "{path} is to be saved, and has not been committed");
+    }
+    Ok(())
+}
+
+/// A store never commits if only others than its rule's `writer` have filled it, though they have had their 0.
+async fn refuse_unclaimed(client: &Client, node: NodeId, survey: &Survey) -> Result<()> {
+    let pipeline = survey.overview.as_ref().map(|it| &it.rules.pipeline);
+    let Some(pipeline) = pipeline.filter(|it| it.has_stores()) else { return Ok(()) };
+    let saved = Vec::from_iter(pipeline.stores().filter(|(rule, _)| rule.save_to.is_some()));
+    let enters = |dir: &Name| {
+        pipeline.store_top(dir).is_none()
+            && saved.iter().any(|(rule, _)| rule.path.can_match_below(dir))
+    };
+    let mut unclaimed = Vec::new();
+    let note = |path: Name, listed: &Listed| {
+        let store = listed.entry.store().filter(|_| pipeline.store_saved_to(&path).is_some());
+        if store.is_some_and(|it| it.state == State::Growing && it.author.is_none()) {
+            unclaimed.push(path);
+        }
+    };
+    client.walk_where(node, &Name::default(), enters, note).await?;
+    for path in unclaimed {
+        ensure!(
+            client.list(node, &path).await?.is_empty(),
+            "{path} is to be saved, and has not been committed, since no task of its rule's writer step \
+             has written in it; `weir accept` commits it"
+        );
     }
     Ok(())
 }
