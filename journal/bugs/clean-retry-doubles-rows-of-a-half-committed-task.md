@@ -24,6 +24,6 @@ The first version also kept other tasks out of those files, as an attempt does, 
 **Cost.** Two more changes and two questions at the root group, for each such task that has a growing file at its end.
 
 **Open.** A file under `after` or `closes`, or one that another task writes too, cannot be sealed, so a task that has one ends as before. To refuse it would break pipelines that work.
-So does a task with over 8,192 growing files, since sealing wakes them all and logs them in one entry. Files that committed before the task ended, as under `"close"`, are its own to mend.
+So does a task with over 8,192 growing files, since sealing wakes them all and logs them in one entry, and one whose node has [no room for that](clean-tasks-seal-past-the-memory-limit.md). Files that committed before the task ended, as under `"close"`, are its own to mend.
 
 **Test.** `open commits::a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed` shows what is left, and is marked as known to fail.

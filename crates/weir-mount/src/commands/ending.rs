@@ -27,13 +27,15 @@ use crate::commands::redirected::{Held, Redirected, date_dirs, piped_results};
 use crate::commands::{fence, harvest, retry, share};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
+use crate::growing::wakings::Waking;
 use crate::tasks::run::First;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 use crate::tasks::work::Work;
 
 type Files = Vec<Arc<GrowingFile>>;
 
-/// Sealing wakes every file that rests, and logs them all in one entry. A clean task with more commits them one by one.
+/// Sealing wakes every file that rests, and logs them all in one entry. A clean task with more commits them one by one,
+/// and so does one whose node has no room to wake them.
 const MOST_SEALED: usize = 8192;
 
 pub(super) struct End {
@@ -62,6 +64,8 @@ struct Found {
     side_inputs: Vec<Name>,
     /// Of all its ranks, if it is a head. A branch has its own here.
     harvest: Option<Harvest>,
+    /// The room for its files, if it seals them for being clean.
+    waking: Option<Waking>,
     held: Option<Held>,
     refusal: Option<Refusal>,
     /// Why a provisional success does not stand.
@@ -181,7 +185,10 @@ impl End {
         }
         // The root group hands a lost node's sealed outputs on only for a match, or for a task that has closed its ranks.
         if self.found.harvest.is_none() && is_clean() && self.unsealable().is_none() {
-            self.found.harvest = harvest::gather(fs, state, run.task).await;
+            self.found.waking = fs.growing_files.room_to_wake(state.resting_files().len());
+            if self.found.waking.is_some() {
+                self.found.harvest = harvest::gather(fs, state, run.task).await;
+            }
         }
         let Some(harvest) = &self.found.harvest else { return state.failure().is_none() };
         match self.unsealable() {
@@ -519,7 +526,7 @@ impl End {
         let failure = (!self.life.is_well()).then(|| self.ending(self.end).cause);
         run.timing.ended(failure, run.work.as_ref().map(|work| &work.path));
         // A provisional success may wait all night.
-        (self.found.files, self.found.lent) = Default::default();
+        (self.found.files, self.found.lent, self.found.waking) = Default::default();
         Upshot::Done
     }
 

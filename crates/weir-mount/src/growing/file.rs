@@ -20,6 +20,7 @@ use crate::growing::append_turns::AppendTurns;
 use crate::growing::extensions::Extensions;
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
+use crate::growing::wakings::Wakings;
 use crate::growing::watched::Watched;
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
@@ -38,6 +39,7 @@ pub(crate) struct GrowingFiles {
     /// Those that may be laid to rest, and some that have ended.
     pub(super) awake: parking_lot::Mutex<VecDeque<GenId>>,
     pub(super) resting: AtomicU64,
+    pub(super) wakings: Wakings,
     pub(super) last_rested: parking_lot::Mutex<Option<Arc<Growth>>>,
     /// The safe bytes of files that were failed from outside, until those are logged.
     pub(super) unlogged_sizes: DashMap<GenId, u64>,

@@ -25,6 +25,7 @@ pub mod rule_in_force;
 pub mod table;
 mod taken;
 pub mod unwinding;
+pub mod wakings;
 mod watched;
 pub mod write_handle;
 pub mod writers;

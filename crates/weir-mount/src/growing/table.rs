@@ -12,6 +12,7 @@ use crate::files::named::Named;
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
+use crate::growing::wakings::Waking;
 use crate::weak_collections::WeakMap;
 
 /// What a node needs to keep track of a growing file.
@@ -63,6 +64,7 @@ impl GrowingFiles {
             added: Arc::default(),
             awake: Default::default(),
             resting: 0.into(),
+            wakings: Default::default(),
             last_rested: None.into(),
             unlogged_sizes: DashMap::new(),
             followers: DashMap::new(),
@@ -96,7 +98,13 @@ impl GrowingFiles {
         self.fits(bytes, self.heap_bytes())
     }
 
-    /// The same beside the catalog alone, for what each of these files may bring with it.
+    /// The same for so many resting files, which are to be awake together. They leave as much again for others'
+    /// new files.
+    pub fn room_to_wake(&self, count: usize) -> Option<Waking> {
+        self.wakings.reserve(count, |total| self.has_room_beside(2 * total as u64 * AWAKE_BYTES))
+    }
+
+    /// As [`Self::has_room_beside`], beside the catalog alone, for what each of these files may bring with it.
     pub fn has_room_for(&self, bytes: u64) -> bool {
         self.fits(bytes, 0) && (bytes < TRUSTED_BYTES || self.node.is_below_limit_by(LEFT_BYTES))
     }
