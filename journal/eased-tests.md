@@ -270,6 +270,10 @@ A tester who had written none of them read each beside its predecessor.
 | `a_task_fails_for_such_a_lock_though_it_uses_no_name` | It was less strict. **Restored** beside it, as `two_such_holders_that_no_look_finds…`, which demands `ESTALE` for the second holder and that never both succeed |
 | `so_does_slurms_however_late…` | Its predecessor's case is **restored** as `a_command_that_alone_is_signalled…`, with the same answer and a plain folder's. The first still holds its last signal back for only 2 s of the 30 |
 
+## A follower's move
+
+`work moving::a_follower_that_falls_behind…` started its spare worker within the 15 s in which the move must come. Now both workers are there first, and the writer goes on by itself. It demands one try on each of the two nodes, in either order, and the same output. The 15 s remain, since they are the product's. No second reader has checked it yet.
+
 ## Tests of inferred stores
 
 [That inference has gone](declaring-folders.md). No second reader has checked these changes yet. Tests that only got `separate = true` or `store = true` in their rules, or the store's writer as their step, are not listed.

@@ -116,28 +116,33 @@ fn an_attempt_behind_a_slow_link_is_moved_though_it_has_only_one_peer() {
     assert_eq!(read(&cluster, 0, "cal/1/b.vis"), sum);
 }
 
+/// A first scan's follower is moved only in its first 15 s, so all the workers are there before it starts.
 #[test]
 fn a_follower_that_falls_behind_is_moved_while_its_match_still_grows() {
     let cluster = cluster(RULES);
     let line = r#"
         if [ $2 = 1 ]; then await go; fi
-        if [ $NODE = 3 ]; then exec < "$1"; head -c 1 > /dev/null; note held; await go; fi
+        if [ $2$try = 21 ]; then exec < "$1"; head -c 1 > /dev/null; note held; await go; fi
         cksum < "$1" > cal/$2/$3.vis"#;
     let peers = calibrator(&cluster, 1, 5, line);
     ingest(&cluster, 0, "1/{a..e}");
     ('a'..='e').for_each(|chunk| drop(await_notes(&cluster, &format!("tries-1-{chunk}"), 1)));
-    let slow = calibrator(&cluster, 3, 1, line);
-    let write = r#"mkdir raw/2 cal/2; exec 3> raw/2/a.vis; echo >&3; read -r
+    let [one, other] = [2, 3].map(|node| calibrator(&cluster, node, 1, line));
+    cluster.wait_status("three workers", |status| {
+        let mut steps = status.more["steps"].as_array().into_iter().flatten();
+        steps.any(|step| step["name"] == "cal" && step["workers"] == 3)
+    });
+    let write = r#"mkdir raw/2 cal/2; exec 3> raw/2/a.vis; echo >&3
+        until [ -s "$SCRATCH/held" ]; do sleep 0.02; done
         until [ -s "$SCRATCH/go" ]; do head -c 2M /dev/urandom >&3; sleep 0.1; done
         exec 3>&-; cksum < raw/2/a.vis"#;
-    let mut writer = cluster.task(0, "ingest", write);
-    await_notes(&cluster, "held", 1);
-    let spare = calibrator(&cluster, 2, 1, line);
-    writer.send_line("");
-    assert_eq!(await_notes(&cluster, "tries-2-a", 2), ["3", "2"]);
+    let writer = cluster.task(0, "ingest", write);
+    let mut nodes = await_notes(&cluster, "tries-2-a", 2);
+    nodes.sort();
+    assert_eq!(nodes, ["2", "3"]);
     release(&cluster, "go");
     let sum = writer.succeeds();
     finish(&cluster, "ingest");
-    [peers, slow, spare].into_iter().for_each(|worker| drop(exits(worker, 0)));
+    [peers, one, other].into_iter().for_each(|worker| drop(exits(worker, 0)));
     assert_eq!(read(&cluster, 0, "cal/2/a.vis"), sum);
 }
