@@ -79,6 +79,7 @@ The first showed on two of the machines that held a scan, and the second on two 
 | That backlog is above the least that it has had, and has grown more than once | A late starter that gains, and a reader of one burst, are not slow |
 | No more than half of the usual time has gone for which a match grows, or 15 s before one has been seen | A repeat at twice the stream's rate then still catches up by the close |
 | Over five attempts run, at most a quarter of the nodes trail, and a well node has a free slot | As above |
+| No namesake of its match has been moved off another node in the last ten minutes | Then the source's link is the likelier cause, and a repeat makes that send everything again. Without this, one of four nights with a slow source had 11 moves, and images 11 to 24 s late in place of 1 s. That night has not been run with it: only a unit test has |
 
 Nine servers ran two scans of 12 s, with six chunks of 72 MB. One calibrator's link was held to 28 Mbit/s, which is 58% of what its chunk needs. Each figure is a scan's last close to its image, on a busy host.
 
@@ -92,6 +93,7 @@ The chunks were small enough to repeat after the close, which is what the old bu
 ## What is left
 
 - A follower that falls behind in the second half of its scan is not moved until the close, and a large one not even then.
+- A follower that its source starves is still moved once in ten minutes, and in every scan if each has new names.
 - An output that trails because its second is slow, and not so slow as to be raced, counts against its writer's node.
 - A node that stays slow is tried again when its time is up, which costs that scan the limit once more.
 - A node that is slow by less than the limit is never found, so short scans gain nothing.

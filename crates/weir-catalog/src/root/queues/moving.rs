@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Root;
 use super::queue::Queue;
-use crate::{Effort, GroupId, NodeId, RootOp, Slowness, TaskId};
+use crate::{Effort, GroupId, Name, NodeId, RootOp, Slowness, TaskId};
 use weir_proto::message::{Body, ToStandby};
 use weir_proto::outbox::Outbox;
 
@@ -30,6 +30,8 @@ const MOST_PEERS: usize = 64;
 /// For how long a node that was behind is passed over. That doubles each time.
 const BEHIND_FOR: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 4;
+/// How long a move of a follower is remembered, which is several scans.
+const BLAMED_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Mover {
@@ -44,6 +46,9 @@ struct Peers {
     ended: VecDeque<Duration>,
     /// The queue's count at the last tick.
     succeeded: Option<u64>,
+    /// The nodes off which trailing followers were moved, and when, by their matches' last names. If a namesake trails
+    /// on another node, its source is the likelier cause, and a repeat would make that send everything again.
+    blamed: BTreeMap<Name, (NodeId, Duration)>,
 }
 
 struct Watched {
@@ -85,7 +90,7 @@ impl Mover {
                 let cause = "was moved off a node that had fallen silent";
                 ops.extend(lost.map(|task| RootOp::Move { task, cause: cause.into() }));
             }
-            for task in peers.take_far_behind(queue, root) {
+            for task in peers.take_far_behind(queue, root, out.now) {
                 let cause = "was moved for lagging far behind its peers".into();
                 ops.push(RootOp::Move { task, cause });
                 verdicts.entry(task.node.node()).or_insert(Slowness::Behind(queue.step.clone()));
@@ -156,16 +161,21 @@ impl Peers {
 
     /// No more than there are free slots for. None if they are on many nodes: that is an overload, or
     /// harder work, which a repeat would only add to.
-    fn take_far_behind(&mut self, queue: &Queue, root: &Root) -> Vec<TaskId> {
+    fn take_far_behind(&mut self, queue: &Queue, root: &Root, now: Duration) -> Vec<TaskId> {
+        self.blamed.retain(|_, &mut (_, at)| now < at + BLAMED_FOR);
         if self.running.is_empty() {
             return Vec::new();
         }
         let mut works = Vec::from_iter(self.ended.iter().copied());
         works.sort_unstable();
         let most_lag = works.get(works.len() * 9 / 10).map(|&it| LEAST_LAG + it * TIMES_THE_PEERS);
+        let trails = |it: &Effort| {
+            let blamed = || self.blamed.get(&queue.last_name_of(it.task)?);
+            !it.trail.is_zero() && blamed().is_none_or(|&(node, _)| node == it.task.node.node())
+        };
         let lags = |it: &&Effort| {
             // A follower's peers are those that keep up beside it.
-            !it.trail.is_zero() && queue.claims.len() > FEWEST_PEERS
+            trails(it) && queue.claims.len() > FEWEST_PEERS
                 || works.len() >= FEWEST_PEERS && most_lag.is_some_and(|most| it.lag >= most)
         };
         let mut behind = Vec::from_iter(self.running.values().filter(lags).map(|it| it.task));
@@ -186,6 +196,11 @@ impl Peers {
         let free_slots = fit.map(|(_, load)| load.slots.saturating_sub(load.held) as usize).sum();
         behind.retain(|&task| queue.key_of(task).is_some_and(|key| queue.may_move(key)));
         behind.truncate(free_slots);
+        for task in
+            behind.iter().filter(|it| self.running.get(it).is_some_and(|it| !it.trail.is_zero()))
+        {
+            self.blamed.extend(queue.last_name_of(*task).map(|it| (it, (task.node.node(), now))));
+        }
         self.running.retain(|task, _| !behind.contains(task));
         behind
     }
@@ -194,6 +209,10 @@ impl Peers {
 impl Queue {
     fn nodes(&self) -> BTreeSet<NodeId> {
         self.workers.keys().map(|worker| worker.0.node.node()).collect()
+    }
+
+    fn last_name_of(&self, task: TaskId) -> Option<Name> {
+        Some(self.open.get(&self.key_of(task)?)?.seen.path.split().1.into())
     }
 
     fn movable(&self) -> impl Iterator<Item = TaskId> {

@@ -218,3 +218,26 @@ fn a_follower_that_trails_is_moved_in_the_first_scan_unless_it_has_few_peers_or_
         assert_eq!((night.wait(TICK).len(), night.slow().len()), (moves, moves));
     }
 }
+
+#[test]
+fn a_follower_whose_namesake_was_moved_off_another_node_stays_for_a_while() {
+    let mut night = Night::new("steps.s.retry = 'clean'");
+    night.start(6);
+    let mut trail = |path: &str, after: Duration| {
+        night.wait(after);
+        night.bench.see(Condition::Ready, &[path]);
+        let [task] = night.start(0)[..] else { panic!("{path} has not started alone") };
+        let (lag, work, crawl) = Default::default();
+        let effort = Effort { task, lag, work, crawl, trail: SECOND };
+        night.mover.told(&night.bench.root, "s", vec![effort]);
+        let moved = night.wait(TICK).len();
+        let last = night.start(0).pop().unwrap_or(task);
+        drop(night.bench.end(last, true, AttemptEnd::default()));
+        moved
+    };
+    // Each comes while the node that was last blamed is still passed over.
+    let moves = ["2/a", "3/a", "3/b"].map(|path| trail(path, TICK));
+    assert_eq!(moves, [1, 0, 1]);
+    trail("4/c", BLAMED_FOR);
+    assert_eq!(trail("4/a", TICK), 1);
+}
