@@ -12,7 +12,7 @@ use weir_core::{GenId, Name};
 use weir_tasks::Ending;
 
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
-use crate::growing::resting::WOKEN_AT_ONCE;
+use crate::growing::wakings::WOKEN_AT_ONCE;
 use crate::tasks::task::TaskState;
 
 impl GrowingFiles {

@@ -16,10 +16,8 @@ use weir_tasks::{Event, Growth};
 
 use crate::files::named::Named;
 use crate::growing::file::{GrowingFile, GrowingFiles, Resting, Slot, State};
+use crate::growing::wakings::WOKEN_AT_ONCE;
 use crate::tasks::task::TaskState;
-
-/// At their task's end.
-pub(super) const WOKEN_AT_ONCE: usize = 256;
 
 impl GrowingFiles {
     /// Queues a file that has become awake, and looks at the two that have been so the longest.

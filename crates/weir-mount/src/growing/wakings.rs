@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::growing::resting::WOKEN_AT_ONCE;
+/// At the end of a task that does not seal them.
+pub(super) const WOKEN_AT_ONCE: usize = 256;
 
 /// How many files have room set aside.
 #[derive(Default)]
