@@ -276,7 +276,7 @@ A tester who had written none of them read each beside its predecessor.
 
 ## Tests of inferred stores
 
-[That inference has gone](declaring-folders.md). No second reader has checked these changes yet. Tests that only got `separate = true` or `store = true` in their rules, or the store's writer as their step, are not listed.
+[That inference has gone](declaring-folders.md). A second reader's verdicts follow the table. Tests that only got `separate = true` or `store = true` in their rules, or the store's writer as their step, are not listed.
 
 | Tests | Change |
 |---|---|
@@ -299,3 +299,20 @@ A tester who had written none of them read each beside its predecessor.
 | The simulator's check that a directory fires | It allows a hold for a removed failed file of any name, and not only for `*.vis` |
 | The rules' `a_later_separate_rule…`; `open saving::a_whole_store_is_confirmed_after_a_restart…` | Gone with their code |
 | The outside check's `Product` and `Mirror` | They use declared stores. After a removal that makes no version, `Mirror` restores the store before it compares |
+
+A tester who had written none of them read these.
+
+| Tests | Verdict |
+|---|---|
+| `saving folders` and `contents`, for a version that was replaced before it was saved | **The easing hid a loss.** A store that another task had removed is to be saved all the same. If a half store then took its path and was accepted, the whole one was never saved, where a file's is set aside. The saver is [fixed in part](bugs/second-night-drops-unsaved-folder.md), and the demands for a removed store are back. Those for a version that a task replaces are **still less strict**, and that bug is listed |
+| `saving edits`: the seven removals | Stricter. They demand a whole version, where a thinned copy passed. `nor_do_those_of_a_task…` no longer looks at that task's status, which was not its subject |
+| `saving proofs`, for a copy with other names | As strict on what a wait confirms. Its `touch` became a write, and **that hid [a wrong mode and time](bugs/stores-copy-keeps-its-old-mode.md)**, which is listed |
+| `saving targets::rules_that_go_back…` | Less strict on cost only. Both copies are still compared whole. It cannot be restored, since a store remembers one folder that it was saved to |
+| `saving nights::no_copy_is_confirmed…` | Less strict, and not restored: it needs another stored cluster. Its code for two names of one `save_to` stays, with no test |
+| `saving nights`, for a killed program's half store | Sound. That half can no longer reach the copy, and a wait with no path passes over what has failed |
+| `saving keeping` and `upgrade`, and `firing members` | Sound. What has gone cannot happen in a declared store, and `members` demands the safe answer |
+| `firing stores`, and the rows for `saving names`, `parked` and `model` | Read by their names and this table only. The deleted wait had [one more user](bugs/separate-folder-is-listed-empty.md), which has a test again |
+| The simulator's check that a directory fires | Sound, and it cannot be restored: the catalog now holds the directory for any name, on purpose. It still demands a hold in the catalog, a vacant name, and a file there that may have failed. But no check demands that hold, which only `firing members` does |
+| `until::a_folder_that_has_forgotten…` in the simulator, which the table omits | It asks `check_remembered` itself, so it no longer shows which renames ask. **Less strict,** and not restored |
+| The outside check's `Product` and `Mirror` | Sound. They lose the files under `"close"`, which a store cannot have |
+| `saving edits::separate_results_stay_saved…` | Changed by this tester, with no second reader yet. It demanded 0 from a wait before the folder was converted, which was [wrong](bugs/stores-rule-gives-up-unsaved-results.md), and now demands 1 |

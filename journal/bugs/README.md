@@ -970,3 +970,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [faults-leave-small-leaks](faults-leave-small-leaks.md) **(open)** | A few faults leave bytes that nothing frees |  |
 | [full-node-stalls-while-others-have-room](full-node-stalls-while-others-have-room.md) **(open)** | A full node stalls while others have room |  |
 | [large-shard-stops-for-a-retirement](large-shard-stops-for-a-retirement.md) **(open)** | A shard with millions of files stops for a retirement, and can outgrow its snapshot |  |
+| [stores-rule-gives-up-unsaved-results](stores-rule-gives-up-unsaved-results.md) | A store's rule gave up results that were yet to be saved |  |
+| [upgrade-does-not-warn-of-refused-folders](upgrade-does-not-warn-of-refused-folders.md) | An upgrade did not warn of the folders that it would refuse |  |
+| [separate-folder-is-listed-empty](separate-folder-is-listed-empty.md) **(open)** | A `separate` folder was listed before its files had come |  |
+| [stores-copy-keeps-its-old-mode](stores-copy-keeps-its-old-mode.md) **(open)** | A store's copy keeps its old mode and time |  |

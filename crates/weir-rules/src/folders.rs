@@ -23,6 +23,33 @@ impl Pipeline {
         self.files.iter().any(|rule| rule.needs_declaration() && is_near(rule))
     }
 
+    /// The rules under which no folder can be made.
+    pub fn undeclared_rules(&self) -> impl Iterator<Item = &FileRule> {
+        self.files.iter().filter(|rule| rule.needs_declaration())
+    }
+
+    /// The rules for saved stores that `old` lacks, where that may save files one by one. Each comes with the deepest
+    /// path that all its stores are at or below.
+    pub fn stores_saved_by_file_in<'a>(&'a self, old: &Pipeline) -> Vec<(&'a FileRule, Vec<u8>)> {
+        let is_new = |rule: &&FileRule| {
+            rule.is_store
+                && rule.save_to.is_some()
+                && !old.files.iter().any(|it| it.is_store && it.path == rule.path)
+        };
+        let with_top = |rule: &'a FileRule| {
+            let (path, mut top) = (&rule.path, Vec::new());
+            while let Some(name) = path.only_name_in(&top).filter(|_| !path.matches(&top)) {
+                top = join(&top, &name);
+            }
+            let saves_below = |it: &FileRule| {
+                !it.is_store && it.save_to.is_some() && it.path.can_match_below(&top)
+            };
+            (old.save_to(&top).is_some() || old.files.iter().any(saves_below))
+                .then_some((rule, top))
+        };
+        self.files.iter().filter(is_new).filter_map(with_top).collect()
+    }
+
     /// The topmost such folder above `path`, with its rule. Only one from before that rule can exist.
     fn undeclared_above<'p>(&self, path: &'p [u8]) -> Option<(&'p [u8], &FileRule)> {
         let above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
@@ -155,6 +182,14 @@ mod tests {
             assert!(!is_refused("w", path), "{path}");
         }
         assert!(!is_refused("r", "apart/1/0"));
+    }
+
+    #[test]
+    fn a_rule_that_is_sure_to_match_folders_gets_a_warning() {
+        for (path, is_sure) in [("raw/**", true), ("raw/**/*", true), ("raw/**/*.vis", false)] {
+            let text = format!("files = [{{ path = '{path}', writer = 'w', readers = ['r'] }}]");
+            assert_eq!(Pipeline::refusals("", &text).len(), usize::from(is_sure), "{path}");
+        }
     }
 
     #[test]

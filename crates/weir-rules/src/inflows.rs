@@ -50,7 +50,18 @@ impl Pipeline {
     /// What a listing of `dir` by `step` waits for, unless a directory rule lists that step.
     pub fn inflows_to_listing(&self, step: &str, dir: &[u8]) -> Vec<Inflow> {
         let next_name = |rule: &Rule| rule.path.only_name_in(dir).map(|name| join(dir, &name));
-        self.inflows(self.inputs_below(step, dir), dir, next_name)
+        let rules = self.inputs_below(step, dir);
+        // No rule sees what comes to a `separate` folder whose files have none, so only its writer's end says that all has.
+        if rules.is_empty()
+            && let Some(own) = self.nearest_file_rule(dir)
+            && own.separate
+            && own.is_awaited_by(step)
+            && own.writer.is_some()
+            && !self.files.iter().any(|rule| rule.path.can_match_below(dir))
+        {
+            return self.inflows(vec![own.into()], dir, |_| None);
+        }
+        self.inflows(rules, dir, next_name)
     }
 
     /// The rule of the directory that the commit of a file at `path` helps to fire, while its writer step runs.

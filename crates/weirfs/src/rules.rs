@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use miette::Report;
 use weir_core::Racks;
 use weir_net::{Cluster, NodeSpec};
-use weir_rules::Pipeline;
+use weir_rules::{FileRule, Pipeline};
 
 use crate::paths::Mounts;
 use crate::shared_disk::with_limit;
@@ -84,6 +84,26 @@ pub fn outdated(rules: &str) -> impl Iterator<Item = String> + use<> {
     let refusals = Pipeline::refusals("pipeline.toml", rules).into_iter().take(SHOWN);
     refusals
         .map(|refusal| format!("a stored rule needs a change, and then `weir apply`: {refusal}"))
+}
+
+/// What the operator of a cluster that an earlier release has founded must know of its `rules`. Those releases let
+/// folders be made under any, and only the programs know which of them match one.
+pub fn folders_warning(rules: &str) -> Option<String> {
+    const SHOWN: usize = 50;
+    let pipeline = Pipeline::reread(rules).ok()?;
+    let line = |rule: &FileRule| format!("\n  \"{}\": {}", rule.path, rule.declarations());
+    let mut rules = pipeline.undeclared_rules();
+    let mut lines = String::from_iter(rules.by_ref().take(SHOWN).map(line));
+    if let more @ 1.. = rules.count() {
+        lines += &format!("\n  and {more} more");
+    }
+    (!lines.is_empty()).then(|| {
+        format!(
+            "WARNING: an earlier release founded this cluster, and since 0.12.0 NO FOLDER CAN BE MADE where these \
+             rules match. `mkdir` there gives EPERM and fails its task. Before the next night, change each \
+             that your programs' folders match, and run `weir apply`. One that matches only files needs nothing.{lines}"
+        )
+    })
 }
 
 /// Reads a pipeline file, and shows its mistakes and warnings with their lines.

@@ -27,6 +27,8 @@ pub struct Differences {
     pub surplus: BTreeSet<Name>,
     /// A file in a saved folder that a later rule than the folder's keeps from being saved.
     pub unruled: Option<Name>,
+    /// A folder that is older than the rule that makes it a saved store. Nothing saves it until it is converted.
+    pub unconverted: Option<Name>,
     /// What would mend the rest, by the directory that it is about. One for a task's link or empty folder has
     /// [`Errand::unless_failed`].
     pub errands: Vec<(DirId, Errand)>,
@@ -98,6 +100,9 @@ impl Node {
             _ if is_reserved(&path) => {}
             (&Kind::Dir(top), _) if entry.store.is_some() => {
                 self.compare_store(top, &path, found).await?
+            }
+            (Kind::Dir(_), _) if self.pipeline().store_saved_to(&path).is_some() => {
+                found.unconverted = Some(path)
             }
             (&Kind::Dir(below), _) => pending.push((below, path)),
             (Kind::File(_), Some(_)) => found.is_behind |= is_unsaved(entry),

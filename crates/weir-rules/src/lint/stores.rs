@@ -1,4 +1,4 @@
-//! A rule that ends in `**` is sure to match folders, so it must say what those are.
+//! A rule that ends in `**` or `**/*` is sure to match folders, so it must say what those are.
 
 use super::Findings;
 use crate::{Draft, FileRule};
@@ -10,7 +10,9 @@ pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
                 span,
                 "separate says how files are read and saved, and this rule has no readers and no save_to",
             );
-        } else if rule.needs_declaration() && rule.path.as_str().ends_with("**") {
+        } else if rule.needs_declaration()
+            && ["**", "**/*"].iter().any(|end| rule.path.as_str().ends_with(end))
+        {
             let (path, lines) = (&rule.path, rule.declarations());
             match rule.save_to {
                 Some(_) => findings.error(

@@ -100,6 +100,14 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         crate::rules::outdated(&client.cluster.rules).for_each(|line| eprintln!("weir: {line}"));
     }
     announce(&client.cluster, &nodes);
+    // Only an earlier release's catalog has no date for its rules.
+    if !is_new
+        && let Ok(overview) = client.any_overview().await
+        && overview.rules_date.is_none()
+        && let Some(warning) = crate::rules::folders_warning(&overview.rules.text)
+    {
+        eprintln!("weir: {warning}");
+    }
     if let Some(Launcher { by: Means::Slurm(job), .. }) = launcher {
         println!(
             "The cluster and its files end with job {}. Only save_to copies outlast it.",

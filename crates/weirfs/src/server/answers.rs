@@ -234,6 +234,7 @@ impl Server {
             RootOp::Apply { rules } => {
                 self.refuse_to_bare_stores(rules).await?;
                 self.refuse_undeclared(rules).await?;
+                self.refuse_to_drop_debts(rules).await?;
                 tracing::info!("the operator applies new rules")
             }
             RootOp::Finish { step, succeeded } => {

@@ -159,6 +159,9 @@ impl Server {
                  or put it before the folder's rule to leave such files out"
             );
         }
+        if let Some(path) = first.unconverted {
+            bail!("{path} is not saved: {}", weir_node::awaiting::NO_STORE);
+        }
         let names = [&first.lacking, &first.surplus];
         if names.iter().all(|it| it.is_empty()) && first.errands.is_empty() {
             return Ok(!first.is_behind);

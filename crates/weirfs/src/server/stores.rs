@@ -1,5 +1,7 @@
 //! The operator's commands, where they name a store or a folder that has some.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, anyhow, bail, ensure};
 use weir_core::{
     Attempt, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, State, StoreOp,
@@ -11,6 +13,9 @@ use weir_rules::Pipeline;
 use super::Server;
 use super::saved::{LOOK_EVERY, NO_RULE};
 use crate::admin::Restored;
+
+/// How long new rules wait for the copies that they would keep from being made.
+const DEBTS_WAIT: Duration = Duration::from_secs(3);
 
 impl Server {
     /// The stores at or below `top`, with their whole paths.
@@ -68,6 +73,36 @@ impl Server {
                 "{path} is a folder, and these rules do not say what it is; {}",
                 rule.declarations()
             );
+        }
+        Ok(())
+    }
+
+    /// No file in a store is saved by itself, so a store's rule would give up those that are owed where it matches.
+    pub(super) async fn refuse_to_drop_debts(&self, rules: &str) -> Result<()> {
+        let (old, Ok(new)) = (self.node.pipeline(), Pipeline::reread(rules)) else { return Ok(()) };
+        let deadline = Instant::now() + DEBTS_WAIT;
+        for (rule, top) in new.stores_saved_by_file_in(&old) {
+            let top = Name::from(&top[..]);
+            loop {
+                let unsaved = self.node.unsaved(&top).await;
+                if let Some((lost, _)) = unsaved.iter().find_map(|it| it.lost.as_ref()) {
+                    bail!(
+                        "{lost} was lost before it was saved, and the rule for \"{}\" would give it up; \
+                         bring its nodes back, or run `weir rm` on it",
+                        rule.path
+                    );
+                }
+                if unsaved.iter().all(|it| !it.is_owed) {
+                    break;
+                }
+                ensure!(
+                    Instant::now() < deadline,
+                    "files have yet to be saved where \"{}\" is to match stores, and that rule would give \
+                     them up; run `weir wait --saved`, and then apply it",
+                    rule.path
+                );
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
         }
         Ok(())
     }

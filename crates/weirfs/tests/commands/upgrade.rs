@@ -109,6 +109,21 @@ fn a_folder_from_an_earlier_format_is_no_older_than_its_last_name() {
     cluster.shell(0, "test raw -nt raw/199.vis").succeeds();
 }
 
+#[test]
+fn weir_up_names_the_rules_of_an_older_cluster_under_which_no_folder_can_be_made() {
+    let cluster = stored("format-12");
+    let up = || {
+        let up = cluster.weir(&["up"]);
+        assert!(up.status.success(), "{up}");
+        up.stderr
+    };
+    assert_says(&up(), &["NO FOLDER CAN BE MADE", "\n  \"raw/", "store = true", "separate = true"]);
+    let rules = "files = [{ path = 'raw/**', readers = ['r'], separate = true }]";
+    fs::write(cluster.root().join("new.toml"), rules).unwrap();
+    cluster.weir(&["apply", "new.toml"]).succeeds();
+    assert!(!up().contains("NO FOLDER"));
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = stored(&format!("format-{format}"));
     // The second start reads what the first has written anew.

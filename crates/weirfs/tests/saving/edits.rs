@@ -235,7 +235,9 @@ fn separate_results_stay_saved_until_the_rules_make_their_folder_a_store() {
             .task(1, "mosaic", &format!("echo 3 > out/night/{name}; rm -r out/night/2"))
             .succeeds();
         assert_eq!(saved(&cluster, "out/night/2"), ["image: 2"], "under {rule}");
-        apply(&cluster, &stores("out/*"));
+        fs::write(cluster.root().join("new.toml"), stores("out/*")).unwrap();
+        cluster.weir(&["apply", "new.toml"]).succeeds();
+        assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "out/night is not saved");
         cluster.weir(&["accept", "out"]).succeeds();
         assert_eq!(saved(&cluster, "out"), contents(&cluster.path(2, "out")), "after {rule}");
     }

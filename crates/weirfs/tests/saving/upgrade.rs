@@ -139,3 +139,32 @@ fn its_listed_readers_get_an_error_until_it_is_declared_and_accepted() {
     );
     assert_eq!(saved(&cluster, "sets/x.ms"), ["E/", "link -> table", "table: 1"]);
 }
+
+#[test]
+fn a_stores_rule_gives_up_no_file_that_is_yet_to_be_saved() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
+    cluster.task(1, "clear", "rm -r out/z").succeeds();
+    fs::write(cluster.root().join("new.toml"), stores("out/*")).unwrap();
+    assert_says(&cluster.weir(&["apply", "new.toml"]).fails(), "have yet to be saved");
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1"]);
+    cluster.weir(&["apply", "new.toml"]).succeeds();
+}
+
+#[test]
+fn a_folder_that_is_older_than_its_stores_rule_is_not_taken_for_saved() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir other/z; echo 1 > other/z/a").succeeds();
+    fs::write(cluster.root().join("new.toml"), stores("other/*")).unwrap();
+    cluster.weir(&["apply", "new.toml"]).succeeds();
+    for asked in [["wait", "--saved"], ["down", "--discard"]] {
+        assert_says(&cluster.weir(&asked).fails(), "other/z is not saved");
+    }
+    // A discard that is refused stops the cluster, and keeps its files.
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.weir(&["accept", "other"]).succeeds();
+    assert_eq!(saved(&cluster, "other/z"), ["a: 1"]);
+}

@@ -1,6 +1,6 @@
 //! A folder that is read or saved must be a store or `separate`, and an older one can be made a store.
 
-use weir_testkit::operator::assert_says;
+use weir_testkit::operator::{assert_says, waiting_reader};
 use weir_testkit::tasks::{EIO, PAUSE, paused, resumed};
 
 use super::*;
@@ -35,6 +35,16 @@ fn none_can_be_made_and_its_task_and_weir_why_name_the_lines_to_add() {
     );
     assert_says(&cluster.logs(), &lines);
     cluster.task(0, "w", "touch apart/1/a || true").fails_with("a rule such as \"apart/*/**\"");
+}
+
+#[test]
+fn a_separate_folder_whose_files_have_no_rule_is_listed_once_its_writer_step_has_ended() {
+    let cluster = Cluster::start(WEIR, FILES);
+    cluster.task(0, "w", "mkdir -p apart/1").succeeds();
+    let reader = waiting_reader(&cluster, "apart/1", "ls apart/1");
+    cluster.task(0, "fill", "echo 1 > apart/1/a").succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    assert_eq!(reader.succeeds(), "a\n");
 }
 
 #[test]
