@@ -3,6 +3,11 @@
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Each tells of the code as it
 then was; [the manual](../README.md#manual) describes it now. [The thresholds that were settled on](thresholds.md) are in one place, and [each bug](bugs/README.md) has a file of its own.
 
+## Where 0.12.0 stands
+
+Each of these has a subject's goals, the figures, and what stands in the way of those that were missed:
+[full size](full-size-workers.md), [bursts](where-bursts-stand.md), [tasks](where-tasks-stand.md), [slow and full nodes](where-slow-and-full-nodes-stand.md), [bytes](where-bytes-stand.md), [stores](where-stores-stand.md), [watching](where-watching-stands.md), [known bugs](where-known-bugs-stand.md), and [CI, the source and the manual](where-the-house-stands.md).
+
 ## The protocol
 
 | Decision | The design that lost, and its commit |
@@ -46,6 +51,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Moving slow work](moving-slow-work.md) |  |
 | [Where a burst waits](where-a-burst-waits.md) | Applying in slices: 17bc6f4e |
 | [What an attempt costs](what-an-attempt-costs.md) | A look during the start: 2f3ab060 |
+| [What a commit costs its leader](what-a-commit-costs.md) |  |
+| [A scan's first creates](a-scans-first-creates.md) |  |
+| [Dealing by size and pace](dealing-by-size-and-pace.md) |  |
 | [Parts](parts.md) |  |
 | [Ranks as one task](ranks-as-one-task.md) |  |
 | [A store is one file](a-store-is-one-file.md) |  |
@@ -155,6 +163,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Dependencies are declared](declared-dependencies.md) |  |
 | [One order for a task's life, and cheaper attempts](a-tasks-life.md) |  |
 | [Freeing only on evidence](freeing-on-evidence.md) |  |
+| [Folders must be declared](declaring-folders.md) |  |
 | [The table of scans](the-table-of-scans.md) |  |
 | [Reading what a failed job has left](diagnostic-files.md) |  |
 
@@ -192,5 +201,6 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Where the time goes at full size: 0.11.0](full-size-0.11.0.md) |  |
 | [Where the time goes at full size: 0.12.0](full-size-0.12.0.md) |  |
 | [Where the time goes at full size: parts](full-size-parts.md) |  |
+| [Where the time goes at full size: workers and parts](full-size-workers.md) |  |
 | [The cost of a byte in 0.12.0](timing-bytes-0.12.0.md) |  |
 | [Nights on one machine in 0.12.0](timing-nights-0.12.0.md) |  |

@@ -926,6 +926,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [followers-count-on-a-spill-to-come](followers-count-on-a-spill-to-come.md) | Followers evicted each other while a full node's first spill was slow |  |
 | [clean-tasks-seal-past-the-memory-limit](clean-tasks-seal-past-the-memory-limit.md) | Clean tasks that ended together took their server past its memory limit |  |
 | [store-of-another-step-is-discarded](store-of-another-step-is-discarded.md) | A discard deleted a store that only another step had filled |  |
+| [test-walks-into-a-new-mount](test-walks-into-a-new-mount.md) | A test could walk into a mount that had just been made, and hang |  |
+| [followers-count-on-a-spill-to-come](followers-count-on-a-spill-to-come.md) | Followers evicted each other while a full node's first spill was slow |  |
 | [scans-that-fit-can-gridlock](scans-that-fit-can-gridlock.md) **(open)** | Scans that fit can still gridlock |  |
 | [part-frees-another-parts-members](part-frees-another-parts-members.md) | A part freed the members of another |  |
 | [head-commits-before-its-ranks](head-commits-before-its-ranks.md) | A task's own files committed before those of its ranks |  |
