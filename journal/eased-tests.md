@@ -272,7 +272,7 @@ A tester who had written none of them read each beside its predecessor.
 
 ## A follower's move
 
-`work moving::a_follower_that_falls_behind…` started its spare worker within the 15 s in which the move must come. Now both workers are there first, and the writer goes on by itself. It demands one try on each of the two nodes, in either order, and the same output. The 15 s remain, since they are the product's. No second reader has checked it yet.
+`work moving::a_follower_that_falls_behind…` started its spare worker within the 15 s in which the move must come. Now both workers are there first, and the writer goes on by itself. It demands one try on each of the two nodes, in either order, and the same output. The 15 s remain, since they are the product's. A second reader found it as strict: the first try is still held, and the second must run on the other node.
 
 ## Tests of inferred stores
 
