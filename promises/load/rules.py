@@ -42,7 +42,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "qa/*/*.txt", '"close"', 'writer = "qa"')
     text += rule("directories", "img/*", '{ after = ["img/{1}/out.fits"] }', 'writer = "img"\nreaders = ["pub"]')
     text += rule("files", "reg/*/x", '"exit"', save)
-    text += rule("files", "move/*/last/*", '"close"', save)
+    text += rule("files", "move/*/last/**", '"close"', f"{save}\nseparate = true")
     text += rule("files", "qa/*/*.late", '"close"')
     text += rule("files", "{ledger,reg}/*c/*", '"close"')
     recorded = 'writer = "rec"\nreaders = ["use"]'
