@@ -622,6 +622,32 @@ All 154 lies were caught in the long run too. Not in it: ten of the 68 faults, a
 
 **After the last fix,** seed 848768 ran on 79c5f036, with the six faults of the short run, 52,895 tasks and 705,036 checks. It failed by `save` 1 and `live` 1: after the crash of all nodes, status still counted one unsaved file once everything had been deleted. That is how the listed bug of a lost store shows, and it was not traced again. The largest server had 153 MiB, and all 154 lies were caught.
 
+## The check of whole results and declared folders
+
+Independent testing added promises 155 to 170, the rules `rows`, `heirs`, `owed` and `folders`, eight lies and four faults. `sets` now also reads what `weir salvage` copies.
+The step `cal` says `raw_closes = false` and half of its tasks start a thread, and some readers use `fopen`. No older rule was changed.
+
+**The new rules find the old bugs.** On 7a91932b, five faults gave `rows` 4, `heirs` 8, `owed` 3 and `folders` 192. A first form of the clean tasks' fault struck before any had committed, so their exits are now spread from 4 ms to 0.8 s before it.
+
+Two halves ran side by side on f48554ae, with the defaults, at loads of up to 243. Each had 36 of the 72 kinds of fault, and repeated some.
+
+| Run | Violations |
+|---|---|
+| Seed 136957 | `writer` 2,765, `crowd` 66, `durable` 3 and `live` 1 |
+| Seed 569331 | `writer` 3,105, `memory` 1 and `live` 1 |
+| Seed 853097, with the load mended, a kill, a pause and a cut | None |
+
+| Rule | Cause |
+|---|---|
+| `writer`, `live` | **The load was wrong.** `Moves` renames a folder with a subfolder under a rule with `save_to`, which now gives `EPERM`, and it tried again without end. That rule now says `separate`, and a second reader has checked the change. So only the short run saved a renamed folder |
+| `durable` | That scenario's last task got `ENOTCONN` three times, 0.1 s after the record's end, as the check stopped the servers |
+| `memory` | 167 MiB of 160, with [10,000 quick creates](bugs/quick-creates-pass-the-memory-limit.md). It is still open. A refusing disk took a server to 159 MiB, and no start passed the limit |
+| `crowd` | Hundreds of creates in one folder took 5.0 to 6.5 s on a sound node, while another was starved. The same fault kept the limit at its second turn. They were plain creates, which [the known queue](bugs/slowed-node-queues-mkdirs.md) leaves out, and the machine's share was not told from weir's |
+
+No read was wrong, nothing was lost that the promises keep, and status named the three stores that were lost unsaved. In these runs no node was struck between a clean task's success and its last commit. In a trial one was, and all its files committed.
+
+Not run: `--overflow`, `--copies 3`, the unattended night, the soak, and a full run with the mended load.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

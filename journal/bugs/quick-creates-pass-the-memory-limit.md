@@ -11,3 +11,5 @@ Two short repeats reached 147 and 156 MiB. Nothing was lost, and no answer was w
 
 **Since then,** two causes have been found by reading, and ended. The process was measured only twice a second while its store was quiet, and is now measured after each 256 uses of a name. And busy writers could take each piece that was spilled for the heap's sake, which they must now leave.
 A call waits up to 50 ms if the process is within 28 MiB of its limit and the arena can still shrink. No short case showed the bug before that either, so it stays listed until the outside check has passed.
+
+It has not: seed 569331 on f48554ae reached 167 MiB in that fault.
