@@ -633,20 +633,20 @@ Two halves ran side by side on f48554ae, with the defaults, at loads of up to 24
 
 | Run | Violations |
 |---|---|
-| Seed 136957 | `writer` 2,765, `crowd` 66, `durable` 3 and `live` 1 |
-| Seed 569331 | `writer` 3,105, `memory` 1 and `live` 1 |
+| Seed 136957: 45 faults and 220,822 tasks | `writer` 2,765, `crowd` 66, `durable` 3 and `live` 1 |
+| Seed 569331: 42 faults and 236,678 tasks | `writer` 3,105, `memory` 1 and `live` 1 |
 | Seed 853097, with the load mended, a kill, a pause and a cut | None |
 
 | Rule | Cause |
 |---|---|
 | `writer`, `live` | **The load was wrong.** `Moves` renames a folder with a subfolder under a rule with `save_to`, which now gives `EPERM`, and it tried again without end. That rule now says `separate`, and a second reader has checked the change. So only the short run saved a renamed folder |
-| `durable` | That scenario's last task got `ENOTCONN` three times, 0.1 s after the record's end, as the check stopped the servers |
+| `durable` | That scenario's last task got `ENOTCONN` three times, 0.1 s after the record's end, as the check stopped the servers under it. Three of each half's `writer` are from then too |
 | `memory` | 167 MiB of 160, with [10,000 quick creates](bugs/quick-creates-pass-the-memory-limit.md). It is still open. A refusing disk took a server to 159 MiB, and no start passed the limit |
 | `crowd` | Hundreds of creates in one folder took 5.0 to 6.5 s on a sound node, while another was starved. The same fault kept the limit at its second turn. They were plain creates, which [the known queue](bugs/slowed-node-queues-mkdirs.md) leaves out, and the machine's share was not told from weir's |
 
 No read was wrong, nothing was lost that the promises keep, and status named the three stores that were lost unsaved. In these runs no node was struck between a clean task's success and its last commit. In a trial one was, and all its files committed.
 
-Not run: `--overflow`, `--copies 3`, the unattended night, the soak, and a full run with the mended load.
+The eight new lies were caught in a trial. Not run: `--overflow`, `--copies 3`, the unattended night, the soak, and a full run with the mended load.
 
 ## Wrong guesses
 
