@@ -315,4 +315,4 @@ A tester who had written none of them read these.
 | The simulator's check that a directory fires | Sound, and it cannot be restored: the catalog now holds the directory for any name, on purpose. It still demands a hold in the catalog, a vacant name, and a file there that may have failed. But no check demands that hold, which only `firing members` does |
 | `until::a_folder_that_has_forgotten…` in the simulator, which the table omits | It asks `check_remembered` itself, so it no longer shows which renames ask. **Less strict,** and not restored |
 | The outside check's `Product` and `Mirror` | Sound. They lose the files under `"close"`, which a store cannot have |
-| `saving edits::separate_results_stay_saved…` | Changed by this tester, with no second reader yet. It demanded 0 from a wait before the folder was converted, which was [wrong](bugs/stores-rule-gives-up-unsaved-results.md), and now demands 1 |
+| `saving edits::separate_results_stay_saved…` | Changed by this tester, and a second reader found it stricter. It demanded 0 from a wait before the folder was converted, which was [wrong](bugs/stores-rule-gives-up-unsaved-results.md), and now demands 1 |

@@ -6,8 +6,8 @@
 | One new level, with the older forms and the grants deleted | | [Done](one-level-alone.md) | Met |
 | `weir-proto`, `weir-catalog` and `weir-archive` | | [Done](splitting-the-crates.md) | Met |
 | A small common part for `Generation` and `ShardOp` | | [Done for `Generation`](what-a-commit-costs.md). Stored logs name `ShardOp`'s variants, so it stays | **In part** |
-| Fewer than 145,000 lines of source | 145,000 | LINES | **Missed** |
-| A manual of 18,000 words, beside its known issues | 42,000 | WORDS | **Missed** |
+| Fewer than 145,000 lines of source | 145,000 | 170,300 | **Missed** |
+| A manual of 18,000 words, beside its known issues | 42,000 | 22,600, and 5,500 for those who work on weir | **Missed** |
 | A newcomer follows it and predicts ten calls | | Twice: [7 of 10 whole](the-manual.md#a-newcomers-ten-calls), and after the mending 12 of 13 | Met |
 | Installing from a package and a git URL | | `packaging/check` does both in every run of CI | Met |
 
@@ -30,7 +30,12 @@ Splitting the guests again would save about 150 s, which leaves 15.5 minutes bef
 
 Lines below `crates/*/src`, counted by a script:
 
-TABLE
+| Kind | Lines |
+|---|---|
+| The product | 138,400 |
+| What reads earlier releases' logs | 600 |
+| Unit tests | 5,900 |
+| The simulator, the fault load, the benchmarks, the telescope and the test kit | 25,500 |
 
 The release added parts, ranks, declared stores, supervision, the table of scans, moving work and admission. Deleting the inference of stores took out 1,457 lines, and its refusal and conversion put 949 back.
 A search for six repeated lines finds about ten pairs in the product, and they are mostly lists of fields and signatures. No public item is unused. So a smaller source now means fewer features, or the redesigns that were not built.
