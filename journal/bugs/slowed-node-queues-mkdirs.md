@@ -26,6 +26,8 @@ Answering ahead of the log had told two racers that each had won. Making the fol
 and a `mkdir` without the library. Spread them over folders. Without the library, no fix is possible: the kernel must be given the call's answer before it lets the next call in.
 With it, a rename could be turned away too. But the kernel would then not move the name that open files have, and the mount relies on that lock to keep a node's own changes to one name apart.
 
+In the last outside check, on a machine with a load of over 130, 66 plain creates in a crowd took 5.0 to 6.5 s. That was not traced.
+
 No answer can come before the log's. Take `rename("a", "b")` on one node, where another has just removed `a` in one history and has not in a second. This node sees the same in both, and must give `ENOENT` in one and 0 in the other.
 A rename already takes about one entry: 5 ms on a busy host, where a symbolic link took 3. In the outside check there, 300 renames among 300 creates took 5 to 11 s.
 
