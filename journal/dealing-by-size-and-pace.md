@@ -59,3 +59,24 @@ At first the other only waited, and the two then waited for each other as soon a
 Granting slots before the firing was not built: the queue would have to take them back whenever a later directory fired first.
 
 A worker also told the queue each time that its set of waiting attempts changed, which followers of a slow stream do with every piece. That matters only when all its slots wait, and it now says nothing until then.
+
+## What each change gains
+
+These nights are `weir bench night --hosts 15 --tasks 6 --chunk 16MB --pieces 24 --scan-seconds 6 --busy-one-in 18 --slow-mbit 130 --workers --parts --scans 7 --seed 5`. The three slow hosts' servers were shown a `/proc/stat` in which 60% was stolen, except where it says "no pace".
+All but the first were debug builds, and the machine was overloaded, so a single night says little.
+
+| Last close to last plane, s | The first scan | The other six: median; worst |
+|---|---|---|
+| 7a91932b | 9.9 | 3.8; 12.1 |
+| Sizes and paces, as first built | 5.7 | 1.0; 1.5 |
+| The same with no pace | 0.7 | 3.5; 10.7 |
+| Also fewer matches for slow machines, and [moves in mid-scan](moving-slow-work.md#a-follower-that-trails) | 0.5 | 1.3; 9.4 |
+| The same with no pace | 3.3 | 0.7; 5.3 |
+| The same with paces and no sizes | 0.7 | 0.6; 0.8 |
+| With the two faults above mended: one night | 1.6 | 0.6; 1.1 |
+| Another | 11.4 | 18.4; 24.5 |
+
+So the pace gains, and **sizes showed no gain of their own here:** the best night had none. Only the model speaks for them. A part's early start and the second copies' choice were not timed alone.
+In the last night, a busy chunk was moved in its first scan, and its source then had to send it twice. That starved the next scan's follower, which was moved in turn, 11 times in all. A band is now not moved for that again within ten minutes.
+
+[At full size](full-size-workers.md), no busy band on a slow worker held a firing, but other tails took its place.

@@ -9,9 +9,9 @@ Three figures in a cell are three runs in turn on an idle virtual machine with 3
 
 | | Before | Now | Goal | Method |
 |---|---|---|---|---|
-| 500 machines, small chunks: last close to the listing, s | (0.5 to 0.7) 0.37 on 260 machines | TO TIME | 0.15 | `weir bench night --preset full --chunk 128KB` |
-| 500 machines, a scan a second for five minutes: the slowest 1% of images, s | (7.9) 1.74, in 30 scans | TO TIME | 0.5, and flat | The same with `--scan-seconds 1` |
-| A writer's `mkdir` and create on 500 machines, slowest 1%, s | (0.74) 0.46 to 0.92 | TO TIME | 0.1 | The same nights |
+| 500 machines, small chunks: last close to the listing, s | (0.5 to 0.7) 0.37 on 260 machines | **0.39** in the median of [178 scans](full-size-workers.md), one a second, and 1.1 in the worst | 0.15 | `weir bench night --preset full --chunk 128KB` |
+| 500 machines, a scan a second for five minutes: the slowest 1% of images, s | (7.9) 1.74, in 30 scans | **1.64**, and flat, for three minutes. Three machines were then slowed, and one fell a minute behind | 0.5, and flat | The same with `--scan-seconds 1` |
+| A writer's `mkdir` and create on 500 machines, slowest 1%, s | (0.74) 0.46 to 0.92 | **0.32 to 0.89** | 0.1 | The same nights |
 | 50 hosts on one machine, 160 chunks four times a second: the worst image, s | (0.23 to 0.45) 0.19, 0.21, 0.20 | **0.26, 0.18, 0.18** | 0.08 | `weir bench night --preset rapid --scans 40 --seed 11`, from the scan's end |
 | The same night's median image, s | 0.156, 0.165, 0.159 | 0.168, 0.159, 0.146 | | The same |
 | Its median `mkdir` and create, ms | 70, 76, 71 | 60, 59, 55 | | The same |

@@ -19,7 +19,7 @@ Unless a row says otherwise, twelve servers took sixteen chunks of 8 MB every 2 
 | An imager behind 20 Mbit/s | | 2.5 | TO TIME | 3 |
 | The root's leader behind 1 Mbit/s | 22 and growing | 2.1 | TO TIME | 3 |
 | A follower that sends 58% of what its chunk needs, in scans of 12 s | 3.4, before [early moves](moving-slow-work.md#a-follower-that-trails) | 0.2 to 0.4 | TO TIME | |
-| 500 machines, with a node silent from 2 s before the close | 26 | [4.0](full-size-0.12.0.md), earlier in this release | | 2, and twice the time to send its largest chunk |
+| 500 machines, with a node silent from 2 s before the close | 26 | [4.0](full-size-0.12.0.md), earlier in this release. [11.1](full-size-workers.md) in the last run, held by a move for trailing; its own chunks had committed after 4.5 | | 2, and twice the time to send its largest chunk |
 | A scan a second, with one worker of eight at a quarter of the speed: the typical image; the latest of 25 | Not measured | 0.48; 0.68 | TO TIME | 0.5 for the slowest 1%, with 1% of the workers slow |
 | An ingest server is killed under `--supervise`: chunks lost; the latest image, s | Its bands, for the night | Its 4 open ones; 2.5, with a `deadline` of 2 s | TO TIME | Its open chunks |
 | It is paused for 12 s | The same | Its 4 open ones; 2.3 | TO TIME | Its open chunks |

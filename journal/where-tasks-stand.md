@@ -17,7 +17,7 @@ The earlier figures came from another, busier machine, and from programs that al
 | Round trips from the last close to the listing, by the code | 17 | 10 | | 5 | 8, missed |
 | Tasks a second: `true` | 540 | 1,455 (1,427 to 1,538) | TO TIME | 4,800 | 3,000, missed |
 | With one output | 340 | 764 (618 to 782) | TO TIME | 3,000 | 1,800, missed |
-| 500 machines with a task for each chunk: from the last close to the listing | 0.8 to 4.0 s | Not measured here | | | 0.1 s more than under `weir run` |
+| 500 machines with a task for each chunk: from the last close to the listing | 0.8 to 4.0 s | [0.26 to 1.09 s](full-size-workers.md) with small chunks, where `weir run` takes 0.39; 0.65 to 3.3 s with large ones. A scan a second does not keep up | | | 0.1 s more than under `weir run` |
 
 ## What stands in the way
 
