@@ -204,3 +204,4 @@ Each of these has a subject's goals, the figures, and what stands in the way of 
 | [Where the time goes at full size: workers and parts](full-size-workers.md) |  |
 | [The cost of a byte in 0.12.0](timing-bytes-0.12.0.md) |  |
 | [Nights on one machine in 0.12.0](timing-nights-0.12.0.md) |  |
+| [The last timing of 0.12.0](timing-the-release-0.12.0.md) |  |

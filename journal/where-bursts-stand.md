@@ -16,12 +16,14 @@ Three figures in a cell are three runs in turn on an idle virtual machine with 3
 | The same night's median image, s | 0.156, 0.165, 0.159 | 0.168, 0.159, 0.146 | | The same |
 | Its median `mkdir` and create, ms | 70, 76, 71 | 60, 59, 55 | | The same |
 | The leaders' time for a commit, µs | 28.7, 27.6, 22.2 | 20.2, 21.3, 21.8 | | `weir-measure burst --nodes 500 --scans 1 --message-us 20` |
-| Five nodes on eight cores, 1,600 chunks of 100 KB: firing; image; CPU a chunk, ms | (860 to 983; 1,104 to 1,299; 9.5) | TO TIME | 150; 250; 3.5 | `weir-telescope` under `weir run`, three scans with no gap between them. The goal was set with gaps of 3 s, where 0.11.0 took 500 to 630; 620 to 830; 10, but that option has gone |
+| Five nodes on eight cores, 1,600 chunks of 100 KB: firing; image; CPU a chunk, ms | (860 to 983; 1,104 to 1,299; 9.5) | **822 (658 to 1,249); 1,002 (839 to 1,480); 9.2 (8.7 to 11.3)** | 150; 250; 3.5 | `weir-telescope` under `weir run`, three scans with no gap between them. The goal was set with gaps of 3 s, where 0.11.0 took 500 to 630; 620 to 830; 10, but that option has gone |
 | Catalog CPU a chunk on 200 servers, times that on five | (11) | Not measured | 2 | In the simulator, a node's traffic grows by under half from 40 nodes to 160, which a test demands |
 | 2,000 simulated nodes, 6,400 chunks: the last listing, s | (4.6 to 7.9) 1.4 and 2.7 | **1.25 and 1.10** | 0.25 | `weir-measure burst --nodes 2000 --scans 2 --message-us 60 --core-percent 150`, side by side on a very busy machine |
 | 500 simulated nodes, the same, four scans | 0.22 to 0.28 | **0.19 to 0.23** | 0.15 | Likewise. On 260 it was 0.15 to 0.29, and is 0.20 to 0.23, so these gains are near the noise |
 | Creates a second into one directory, 256 writers | (2,400 to 4,300) 4,747, 4,629, 4,834 | **5,013, 4,796, 4,669** | 22,000 | Five nodes on eight cores, with the tasks' starts |
 | Small files a second, 64 pairs | (2,000) 2,734, 2,618, 2,766 | **2,674, 2,688, 2,501** | 10,000 | The same |
+
+The row of five nodes has the median and range of [three runs of f48554ae](timing-the-release-0.12.0.md#tasks-and-bursts). Its ranges overlap 0.11.0's, which are from another machine, so it shows neither a gain nor a loss.
 
 | Everyday calls, µs each | Before | Now | On a disk | Method |
 |---|---|---|---|---|

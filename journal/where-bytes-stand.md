@@ -1,27 +1,29 @@
 # Where the cost of a byte stands
 
-The aim was real programs at memory's speed: with threads, with `mmap`, and in small calls. Every short cut had to be exact. **Only the night's longest call and some reads meet their goals.** C's and C++'s streams come within a tenth of theirs.
+The aim was real programs at memory's speed: with threads, with `mmap`, and in small calls. Every short cut had to be exact. **Only the night's longest call, declared Python and some reads meet their goals.** C's streams are at theirs, which one run of three missed, and C++'s are just under it.
 Python and plain calls beside threads are fast only in a step that says `raw_closes = false`, since [nothing else makes them exact](rings-beside-threads.md#raw-system-calls).
 
 ## Method
 
 Four pairs or one reader ran on 8 cores, over loopback, with files of 150 MB and every byte checked. Each program worked in a second thread. Figures are medians of three runs, beside SST or tmpfs in the same runs.
-"Before" is release 0.11.0, on a crowded VM. "Rings" is from [an idle one](timing-bytes-0.12.0.md), when every step had rings beside threads, as a declared step has now. "Now" is this release on an idle VM.
+"Before" is release 0.11.0, on a crowded VM. "Rings" is from [an idle one](timing-bytes-0.12.0.md), when every step had rings beside threads, as a declared step has now. "Now" is f48554ae on [an idle virtual machine with 32 cores](timing-the-release-0.12.0.md#bytes), with the range of the three runs' ratios. A later fix to streams' descriptors (5301e3fe) was not timed.
 The programs are small ones outside this repository. `weir bench pairs --threaded`, with or without `--python`, and `weir bench reread` time the like, with and without the declaration.
 
 ## The figures
 
 | | Before | Rings | Now, by default | Now, declared | Goal |
 |---|---|---|---|---|---|
-| 4 KiB, plain, times SST: stdio | 0.10 | 1.48 | TO TIME | The same | 1.5 |
-| iostreams | 0.06 | 1.36 | TO TIME | The same | 1.5 |
-| Python | 0.11 | 1.14 | TO TIME | TO TIME | 1.2 |
-| `read` and `write` | 0.06 | 1.30 | TO TIME | TO TIME | |
-| `pread` and `pwrite` | 1.5 | Not run | TO TIME | TO TIME | |
-| 1 MiB, times SST: plain | 1.2 | 1.26 | TO TIME | TO TIME | 2 |
-| Encrypted | 0.8 | 0.88 | TO TIME | TO TIME | 1.4 |
-| `read` of a committed file, times tmpfs: 4 KiB | 0.27 | 0.75 | TO TIME | TO TIME | 1 |
-| 1 MiB | 0.61 | 1.27 | TO TIME | TO TIME | 1 |
+| 4 KiB, plain, times SST: stdio | 0.10 | 1.48 | 1.54 (1.39 to 1.55) | The same | 1.5 |
+| iostreams | 0.06 | 1.36 | 1.47 (1.37 to 1.49) | The same | 1.5 |
+| Python | 0.11 | 1.14 | 0.11 (0.11 to 0.12) | 1.26 (1.25 to 1.31) | 1.2 |
+| `read` and `write` | 0.06 | 1.30 | 0.06 (0.06 to 0.06) | 1.19 (1.05 to 1.43) | |
+| `pread` and `pwrite` | 1.5 | Not run | 1.09 (1.00 to 1.36) | 1.49 (1.45 to 1.79) | |
+| 1 MiB, times SST: plain | 1.2 | 1.26 | 1.33 (1.12 to 1.38) | 1.49 (1.07 to 1.52) | 2 |
+| Encrypted | 0.8 | 0.88 | 0.91 (0.81 to 0.96) | 0.82 (0.74 to 0.93) | 1.4 |
+| `read` of a committed file, times tmpfs: 4 KiB | 0.27 | 0.75 | 0.06 (0.06 to 0.07) | 0.68 (0.58 to 0.70) | 1 |
+| 1 MiB | 0.61 | 1.27 | 0.76 (0.65 to 0.85) | 1.36 (1.07 to 1.36) | 1 |
+
+By default, `pread` and `pwrite` are under 0.11.0's ratio, and with the declaration they are level with it. The two releases were not run in turn, so a loss is neither shown nor ruled out.
 
 These were not timed again, since nothing on their path was changed for them.
 

@@ -1,11 +1,12 @@
 # Where slow and full nodes stand
 
-The aim was that no slow, silent, full or crashed node stops the telescope. **On one host, the nights with a full cluster, a busy node, a slow link or a crash now meet their goals.** A growing file still cannot leave its node, and work that is only four times as slow as a short task's is not moved.
+The aim was that no slow, silent, full or crashed node stops the telescope. **On one host, the nights with a full cluster, a busy node, a crash or a slow link to the root's leader now meet their goals. Those with a slow link to a worker miss theirs.** A growing file still cannot leave its node, and work that is only four times as slow as a short task's is not moved.
 
 ## Method
 
 Servers ran on one host, each with an address of its own, and a slow link was a network namespace with a rate limit. Every byte was checked. The programs are small ones outside this repository.
-"Before" is release 0.11.0. "Busy host" is this release in a build for debugging, on cores that other work kept full, so its times are upper bounds. "Idle" is a release build on an idle VM. Each time is from one night.
+"Before" is release 0.11.0. "Busy host" is this release in a build for debugging, on cores that other work kept full, and each of its times is from one night. "Idle" is a release build of f48554ae on [an idle virtual machine with 32 cores](timing-the-release-0.12.0.md#slow-and-crashed-nodes), with the median and range of three nights.
+Four of those nights ran at once, each on eight cores of its own.
 Unless a row says otherwise, twelve servers took sixteen chunks of 8 MB every 2 s. That is 64 MB/s, and is not the observatory's peak.
 
 ## The figures
@@ -14,19 +15,21 @@ Unless a row says otherwise, twelve servers took sixteen chunks of 8 MB every 2 
 |---|---|---|---|---|
 | Scans of 76% of eight nodes, flat out: nights that end | 4 of 10 | 20 of 20 | | All |
 | One node's chunks 50 times as large: images | 0 or 1 of 4 | 4 of 4 | | All |
-| A straggler, with tight memory: a healthy writer's longest call; the latest image, s | 16; 20 | 0.11; 1.5, and 0.80; 2.5 in another night, whose longest call came before the fault | TO TIME | 0.25; 3 |
-| A calibrator behind 20 Mbit/s: the latest image, s | 55 | 2.2 | TO TIME | 3 |
-| An imager behind 20 Mbit/s | | 2.5 | TO TIME | 3 |
-| The root's leader behind 1 Mbit/s | 22 and growing | 2.1 | TO TIME | 3 |
-| A follower that sends 58% of what its chunk needs, in scans of 12 s | 3.4, before [early moves](moving-slow-work.md#a-follower-that-trails) | 0.2 to 0.4 | TO TIME | |
+| A straggler, with tight memory: a healthy writer's longest call; the latest image, s | 16; 20 | 0.11; 1.5, and 0.80; 2.5 in another night, whose longest call came before the fault | 0.04 (0.04 to 0.18); 1.6 (1.3 to 1.6) | 0.25; 3 |
+| A calibrator behind 20 Mbit/s: the latest image, s | 55 | 2.2 | **4.4 (3.7 to 5.1)** | 3 |
+| An imager behind 20 Mbit/s | | 2.5 | **3.4 and 3.7. The third night had only 6 of its 10 images** 15 s after its last scan | 3 |
+| The root's leader behind 1 Mbit/s | 22 and growing | 2.1 | 2.2 (1.8 to 2.7) | 3 |
+| A follower that sends 58% of what its chunk needs, in scans of 12 s | 3.4, before [early moves](moving-slow-work.md#a-follower-that-trails) | 0.2 to 0.4 | 0.36 (0.30 to 0.37) | |
 | 500 machines, with a node silent from 2 s before the close | 26 | [4.0](full-size-0.12.0.md), earlier in this release. [11.1](full-size-workers.md) in the last run, held by a move for trailing; its own chunks had committed after 4.5 | | 2, and twice the time to send its largest chunk |
-| A scan a second, with one worker of eight at a quarter of the speed: the typical image; the latest of 25 | Not measured | 0.48; 0.68 | TO TIME | 0.5 for the slowest 1%, with 1% of the workers slow |
-| An ingest server is killed under `--supervise`: chunks lost; the latest image, s | Its bands, for the night | Its 4 open ones; 2.5, with a `deadline` of 2 s | TO TIME | Its open chunks |
-| It is paused for 12 s | The same | Its 4 open ones; 2.3 | TO TIME | Its open chunks |
+| A scan a second, with one worker of eight at a quarter of the speed: the typical image; the latest of 25 | Not measured | 0.48; 0.68 | 0.45 in each night; 0.46 (0.46 to 0.49) | 0.5 for the slowest 1%, with 1% of the workers slow |
+| An ingest server is killed under `--supervise`: chunks lost; the latest image, s | Its bands, for the night | Its 4 open ones; 2.5, with a `deadline` of 2 s | 4; 2.2, in each night | Its open chunks |
+| It is paused for 12 s | The same | Its 4 open ones; 2.3 | 4; 2.2, in each night | Its open chunks |
+
+**A worker behind a slow link misses,** in all six nights on the idle machine, although it had met the goal on the busy host. One of those nights was stopped with four images still to come. Its logs were not kept, so it is not known whether they would have come, or why they were late. No image was wrong.
 
 **The silent node misses.** It is found after 1.7 s, since heartbeats come once a second, and its chunks are then calibrated again from their first byte. Quicker heartbeats would take about a second off, for 5,000 packets a second at the root.
 
-**The worker at a quarter of the speed misses.** Its tasks took 0.4 s where the others took 0.1, and nearly every image waited for one. Nothing under half a second is reported, and nothing under a second is moved, so that node is never found.
+**The worker at a quarter of the speed is not avoided.** Images came within 0.5 s on the idle machine only because its tasks are that short, and on the busy host they missed. Its tasks took 0.4 s where the others took 0.1, and nearly every image waited for one. Nothing under half a second is reported, and nothing under a second is moved, so that node is never found.
 Reporting each attempt's time with its success would find it. A hundred workers were not run.
 
 ## The five aims

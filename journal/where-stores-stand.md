@@ -35,7 +35,18 @@ One build had a switch for each column, and they ran in turn, three times each. 
 
 The figures of 0.11.0 came from other sets and settings on a crowded host, so a difference from them shows nothing. In particular, this DP3 job computes little. Python's start is in each time but the opening's.
 
-The release's last build, as folder/weir: TO TIME.
+f48554ae, one of the release's last builds, was then timed three times on such a machine. The programs' ranges overlap those above, and the night's median is 1.2 s worse.
+
+| | Folder | weir | Times the folder |
+|---|---|---|---|
+| aoflagger | 1.33 (1.04–1.38) | 2.97 (2.80–3.56) | 2.2 |
+| DP3 | 0.45 (0.43–0.50) | 2.58 (2.51–2.72) | 5.7 |
+| WSClean | 3.37 (3.35–3.56) | 6.69 (6.43–7.31) | 2.0 |
+| Opening a set | 0.0051 (0.0050–0.0056) | 0.110 (0.104–0.123) | 22 |
+| Making a set | 0.44 (0.42–0.47) | 1.71 (1.62–1.76) | 1.3 s more |
+| Writing a zarr of 2,000 chunks | 0.64 (0.54–0.67) | 11.4 (9.7–12.7) | 18 |
+| Reading it | 0.38 (0.36–0.42) | 1.74 (1.58–2.35) | 4.6 |
+| The night | 5.04 (4.99–5.75) step after step; 3.31 (3.31–3.69) for the last scan's own work | 14.0 (12.0–15.4) | 2.8; 4.2 |
 
 ## Each change by itself
 

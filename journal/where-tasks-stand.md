@@ -5,18 +5,19 @@ The aim was to make a task's life one state machine that is cheap, is simulated,
 
 ## The figures
 
-"Before" is 0.11.0. "Timed" is the median of three runs of `bench/attempts/attempts.py` on fb1aa01c with the fixes for power cuts, alone on its machine, before the fork was removed. "Final" is the same on the last commit.
+"Before" is 0.11.0. "Timed" is the median of three runs of `bench/attempts/attempts.py` on fb1aa01c with the fixes for power cuts, alone on its machine, before the fork was removed. "Final" is the same on f48554ae, on [an idle virtual machine with 32 cores](timing-the-release-0.12.0.md#tasks-and-bursts), with 3,200 tasks for the rates.
+The two were not run in turn, and their ranges overlap, so removing the fork shows no gain here. Tasks with an output have a median that is 15% worse. The worst figure of each cell is from a run in which the machine was short of its host's processors.
 The earlier figures came from another, busier machine, and from programs that also made and checked a pattern in every byte. So only the counts compare exactly.
 
 | On eight cores and five nodes, unless said | Before | Timed | Final | Limit | Goal |
 |---|---|---|---|---|---|
-| 1,600 chunks under `weir work`: ms from the last close to the firing | 1,000 to 1,300 | 870 (789 to 969) | TO TIME | 65 | 250, missed |
-| Its CPU time for a chunk, ms | 28 | 15.1 (13.7 to 17.1) | TO TIME | 3 | 7, missed |
-| The same two under `weir run` | 500 to 630; 10 | 399; 7.7 | TO TIME | | |
+| 1,600 chunks under `weir work`: ms from the last close to the firing | 1,000 to 1,300 | 870 (789 to 969) | 838 (822 to 900) | 65 | 250, missed |
+| Its CPU time for a chunk, ms | 28 | 15.1 (13.7 to 17.1) | 14.6 (14.0 to 14.8) | 3 | 7, missed |
+| The same two under `weir run` | 500 to 630; 10 | 399; 7.7 | 438 (388 to 539); 8.2 (7.8 to 9.4) | | |
 | Catalog requests for a chunk; changes in the root group | 16.4; 6 | 9.6; 3.1 | | 5 | |
 | Round trips from the last close to the listing, by the code | 17 | 10 | | 5 | 8, missed |
-| Tasks a second: `true` | 540 | 1,455 (1,427 to 1,538) | TO TIME | 4,800 | 3,000, missed |
-| With one output | 340 | 764 (618 to 782) | TO TIME | 3,000 | 1,800, missed |
+| Tasks a second: `true` | 540 | 1,455 (1,427 to 1,538) | 1,471 (1,051 to 1,573) | 4,800 | 3,000, missed |
+| With one output | 340 | 764 (618 to 782) | 649 (448 to 724) | 3,000 | 1,800, missed |
 | 500 machines with a task for each chunk: from the last close to the listing | 0.8 to 4.0 s | [0.26 to 1.09 s](full-size-workers.md) with small chunks, where `weir run` takes 0.39; 0.65 to 3.3 s with large ones. A scan a second does not keep up | | | 0.1 s more than under `weir run` |
 
 ## What stands in the way
