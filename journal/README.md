@@ -6,7 +6,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 ## Where 0.12.0 stands
 
 Each of these has a subject's goals, the figures, and what stands in the way of those that were missed:
-[full size](full-size-workers.md), [bursts](where-bursts-stand.md), [tasks](where-tasks-stand.md), [slow and full nodes](where-slow-and-full-nodes-stand.md), [bytes](where-bytes-stand.md), [stores](where-stores-stand.md), [watching](where-watching-stands.md), [known bugs](where-known-bugs-stand.md), and [CI, the source and the manual](where-the-house-stands.md).
+[full size](where-full-size-stands.md), [bursts](where-bursts-stand.md), [tasks](where-tasks-stand.md), [slow and full nodes](where-slow-and-full-nodes-stand.md), [bytes](where-bytes-stand.md), [stores](where-stores-stand.md), [watching](where-watching-stands.md), [known bugs](where-known-bugs-stand.md), and [CI, the source and the manual](where-the-house-stands.md).
 
 ## The protocol
 

@@ -28,7 +28,7 @@ The earlier figures came from another, busier machine, and from programs that al
 | CPU time for a chunk | Under `weir run`, with no task for each chunk, it is already 7.7 ms, which is over the goal. Of the 7.4 that attempts add, 2.7 are outside the servers, 2.2 in the catalog and its log, and 1.4 in the runtime | First a cheaper stream, as [for the burst](where-a-burst-waits.md). No function of weir's has over 1.5% of the profile, so no small change will do |
 | The firing | `weir run` takes 399 ms, which is over the goal too. On 32 cores and 16 nodes, with 500 workers, it is 321 ms, and a shard's leader is busier than the root's | The same |
 | Round trips | Two are the success in the root group, which comes before the output's commit. Two are the imager's slot | A lone part now starts without waiting for its slot. For a whole directory, the worker would have to hand slots out itself |
-| 500 machines, a scan a second | One machine cannot keep up: it needs 30 cores. With 500 workers at about that pace, the root leader's thread was 45 to 55% busy, and the busiest shard leader's 54 to 60% | Not known without separate machines. Sharded queues would relieve only the first of those two threads |
+| 500 machines, a scan a second | One machine cannot keep up: it needs 30 cores. With 500 workers at about that pace, the root leader's thread was 45 to 55% busy, and the busiest shard leader's 54 to 60% | [On 500 machines](full-size-workers.md) the root's leader is the obstacle: it had one core and no idle time, and passed about 700 attempts a second. That takes sharded queues, or a leader that is chosen by its cores |
 
 ## The five parts
 

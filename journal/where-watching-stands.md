@@ -8,7 +8,7 @@ That found [one loss](bugs/relayed-output-is-lost-on-a-full-disk.md) and [seven 
 | Goal | Before | Now | Method |
 |---|---|---|---|
 | The table costs the main job under 2% | Lost in the noise | **At the line:** 2.0% of the servers' CPU, 1.3% of all CPU, and 1.1% of the time to the image | [Below](#what-the-table-costs) |
-| It answers within a second on 500 nodes | 0.10 s for 3,000 scans, with 500 servers on one machine | The same. For 36,000 rows in the 32 shards of such a cluster, on 8 servers: 0.40 s (0.36 to 0.67), and 0.31 (0.27 to 0.49) with `--json` | `bench/many-scans`, five times. The last figures are from [three such runs of f48554ae](timing-the-release-0.12.0.md#the-table-of-scans) |
+| It answers within a second on 500 nodes | 0.10 s for 3,000 scans, with 500 servers on one machine | On [500 machines](full-size-workers.md), `weir progress` took 0.08 to 0.17 s, and `weir status`, which asks every node, **1.5 to 2.0 s**. For 36,000 rows in the 32 shards of such a cluster, on 8 servers: 0.40 s (0.36 to 0.67), and 0.31 (0.27 to 0.49) with `--json` | `bench/many-scans`, five times. The last figures are from [three such runs of f48554ae](timing-the-release-0.12.0.md#the-table-of-scans) |
 | Its memory is bounded over 36,000 scans | The catalog grew from 7,174 to 7,193 KiB between 9,000 and 36,000 | 7,174 KiB at 9,000 and 7,181 at 18,000, with 8,192 rows at both. That run then met its time limit on a crowded machine. With 32 shards, at 36,000: 31,524 to 31,529 KiB with every row kept, and at most 106 MiB of heap, in three runs | The same, on 4 servers. A unit test demands 1 MiB for a shard after 36,000 |
 
 | Feature | What was tried | Result |

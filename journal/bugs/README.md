@@ -922,6 +922,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
+| [slow-imager-leaves-images-late](slow-imager-leaves-images-late.md) **(open)** | An imager behind a slow link left images late |  |
+| [move-blames-a-follower-for-its-source](move-blames-a-follower-for-its-source.md) **(open)** | A move blames a follower for its slow source |  |
 | [test-walks-into-a-new-mount](test-walks-into-a-new-mount.md) | A test could walk into a mount that had just been made, and hang |  |
 | [followers-count-on-a-spill-to-come](followers-count-on-a-spill-to-come.md) | Followers evicted each other while a full node's first spill was slow |  |
 | [clean-tasks-seal-past-the-memory-limit](clean-tasks-seal-past-the-memory-limit.md) | Clean tasks that ended together took their server past its memory limit |  |
