@@ -670,3 +670,6 @@ The eight new lies were caught in a trial. Not run: `--overflow`, `--copies 3`, 
   which says much less. A test that panics now prints the verdict on its record so far.
 - **That three seconds are enough for deleted files to leave the disk.** A soak failed with 194 MiB still there,
   which was gone later. Emptying takes up to 4 s under load. The soak now waits for every node's spill to be exactly zero.
+
+After the last fix, on the code of 3166e187, seed 454758 ran six faults: a supervised kill, a restart, a kill, an empty disk, a pause past a fence and a crash of every node. Its 17,213 tasks broke no promise, and the 162 lies that had a place in its record were all caught.
+The same build opened what 0.8.0, 0.10.0 and 0.11.0 had stored, and ran 0.11.0's README, tutorial and four examples again.
