@@ -22,7 +22,7 @@ No test's limit changed. `scripts/test` has four parts.
 | `logic` | The end of packaging and lint | These tests use every core, and wait for no clock |
 | `clusters` | Its second pass, without the library | They mostly wait, so 37 run at once |
 | `faults` | The same | The fault and memory tests need about two cores each, so 13 run at once |
-| `alone` | Nothing, and then the guests beside the two longest | Those two wait for the disk, which the guests leave alone |
+| `alone` | Nothing. Its two longest tests run side by side | They ran beside the guests at first, where [one came near its limit](where-the-house-stands.md#ci) |
 | `kernels` | Two guests for each kernel, where there was one | Each takes its tests one by one |
 
 The first schedule ran 15 fault tests beside 26 others. That took 675 s, and one five-node fault test passed its 400 s, at a load of 480 with other work on the machine. It had taken 50 s among seven, and 140 s among 15.

@@ -2,7 +2,7 @@
 
 | Goal | 0.11.0 | Now | |
 |---|---|---|---|
-| CI in 15 minutes | 38 to 47 | 25 from an empty folder, and 18 after the builds | **Missed** |
+| CI in 15 minutes | 38 to 47 | 25 to 27 from an empty folder, before three more were added for the two longest tests | **Missed** |
 | One new level, with the older forms and the grants deleted | | [Done](one-level-alone.md) | Met |
 | `weir-proto`, `weir-catalog` and `weir-archive` | | [Done](splitting-the-crates.md) | Met |
 | A small common part for `Generation` and `ShardOp` | | [Done for `Generation`](what-a-commit-costs.md). Stored logs name `ShardOp`'s variants, so it stays | **In part** |
@@ -13,7 +13,7 @@
 
 ## CI
 
-These are the parts of one run on 32 idle cores, with the tests built beforehand. [The schedule](ci-schedule.md) says why each runs where it does.
+These are the parts of one run of 7a91932b's predecessor on 32 idle cores, with the tests built beforehand. [The schedule](ci-schedule.md) says why each runs where it does.
 
 | Part | Seconds | What bounds it |
 |---|---|---|
@@ -24,7 +24,10 @@ These are the parts of one run on 32 idle cores, with the tests built beforehand
 | `alone` | 65 | Tests that need a quiet machine |
 | `kernels` | 307 | An emulated processor, since CI has no KVM. One guest's 25 tests take all of that |
 
-Splitting the guests again would save about 150 s, which leaves 15.5 minutes before any build. Running `faults` beside `clusters` was tried, and starved them. So the goal needs fewer or cheaper tests, or a kept build folder, and no test was dropped or eased for it.
+A run of 3166e187 from a fresh clone took 1,648 s, on a slower day. In it `a_catalog_that_is_nearly_full…` took 343 s of its 400, beside the guests and, for its second half, other checks. Beside the other long test alone it then took about 190, where it had taken 107.
+That other test had slowed from 70 to 99 s, so some of this is the machine, and the rest was not traced. The two now run before the guests, which adds their time to the whole.
+
+Splitting the guests again would save about 150 s, which is not enough. Running `faults` beside `clusters` was tried, and starved them. So the goal needs fewer or cheaper tests, or a kept build folder, and no test was dropped or eased for it.
 
 ## The source
 
