@@ -24,8 +24,8 @@ These are the parts of one run of 7a91932b's predecessor on 32 idle cores, with 
 | `alone` | 65 | Tests that need a quiet machine |
 | `kernels` | 307 | An emulated processor, since CI has no KVM. One guest's 25 tests take all of that |
 
-A run of 3166e187 from a fresh clone took 1,648 s, on a slower day. In it `a_catalog_that_is_nearly_full…` took 343 s of its 400, beside the guests and, for its second half, other checks. Beside the other long test alone it then took about 190, where it had taken 107.
-That other test had slowed from 70 to 99 s, so some of this is the machine, and the rest was not traced. The two now run before the guests, which adds their time to the whole.
+A run of 3166e187 from a fresh clone took 1,648 s, on a slower day. In it `a_catalog_that_is_nearly_full…` took 343 s of its 400, beside the guests and, for its second half, other checks. With no guests it then took 160 to 190, where it had taken 107.
+That other test had slowed from 70 to between 86 and 99 s, so some of this is the machine, and the rest was not traced. The two now run before the guests, which adds their time to the whole.
 
 Splitting the guests again would save about 150 s, which is not enough. Running `faults` beside `clusters` was tried, and starved them. So the goal needs fewer or cheaper tests, or a kept build folder, and no test was dropped or eased for it.
 

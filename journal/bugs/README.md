@@ -922,6 +922,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
+| [server-with-no-spill-keeps-its-whole-program](server-with-no-spill-keeps-its-whole-program.md) | A server with no spill kept its whole program resident |  |
 | [slow-imager-leaves-images-late](slow-imager-leaves-images-late.md) **(open)** | An imager behind a slow link left images late |  |
 | [move-blames-a-follower-for-its-source](move-blames-a-follower-for-its-source.md) **(open)** | A move blames a follower for its slow source |  |
 | [test-walks-into-a-new-mount](test-walks-into-a-new-mount.md) | A test could walk into a mount that had just been made, and hang |  |

@@ -41,7 +41,7 @@ const TRIM_EVERY: Duration = Duration::from_secs(2);
 /// An arena of this size can make up for the whole program, even when it is full.
 const AMPLE_MEMORY_BYTES: usize = 4 << 30;
 /// One of this size can while it is nearly empty, so its program is divided only when it gets busy.
-pub const ROOMY_MEMORY_BYTES: usize = 64 << 20;
+const ROOMY_MEMORY_BYTES: usize = 64 << 20;
 /// It is busy once the arena and the heap use this much between them.
 const BUSY_BYTES: usize = 24 << 20;
 /// Once so much of the program is resident, what only a start needs is let go.
@@ -116,9 +116,7 @@ impl Overhead {
         self.mapped.take_if(|(_, then)| *then != resident);
         let measure = || (program_bytes().unwrap_or(self.program_bytes), resident);
         let (mapped_bytes, _) = *self.mapped.get_or_insert_with(measure);
-        if !self.has_been_busy
-            && (ROOMY_MEMORY_BYTES..AMPLE_MEMORY_BYTES).contains(&budget.memory_bytes)
-        {
+        if !self.has_been_busy && !is_tight(shared) && budget.memory_bytes < AMPLE_MEMORY_BYTES {
             if resident.unwrap_or(0).saturating_sub(mapped_bytes) + queued_bytes + burst_bytes
                 < BUSY_BYTES
             {
@@ -129,7 +127,7 @@ impl Overhead {
             (self.has_been_busy, self.mapped) = (true, None);
             return self.measure(shared);
         }
-        if budget.memory_bytes < ROOMY_MEMORY_BYTES
+        if is_tight(shared)
             && (self.program_bytes + 1..=mapped_bytes).contains(&STARTED_PROGRAM_BYTES)
         {
             trim_program();
@@ -191,6 +189,12 @@ impl Overhead {
         let is_short = owed_pieces > 0 && !leaves(shared, WAITING_MARGIN_BYTES);
         pressure.is_short.store(is_short, Relaxed);
     }
+}
+
+/// Whether the program must be kept small from the start. With no spill, an arena can give up little for it.
+pub fn is_tight(Shared { budget, disk, .. }: &Shared) -> bool {
+    budget.memory_bytes
+        < if disk.allowance_bytes == 0 { AMPLE_MEMORY_BYTES } else { ROOMY_MEMORY_BYTES }
 }
 
 /// The most that the arena can give up for the heap, with what it has given up already.

@@ -211,7 +211,7 @@ impl Store {
     /// Shrinks the arena whenever the rest of this process would take it more than
     /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
     pub fn cap_process(&self) {
-        if self.0.shared.budget.memory_bytes < crate::overhead::ROOMY_MEMORY_BYTES {
+        if crate::overhead::is_tight(&self.0.shared) {
             crate::memory::process::divide_program();
         }
         if crate::memory::process::resident_bytes().is_none() {
